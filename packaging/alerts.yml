@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "The effects of {{ $value }} groups do not wait for the archive, so a restore could repeat them. Run semel status."
 
+      - alert: SemelStandbyBehind
+        expr: max(semel_standby_lag_seconds) > 120
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A node of the standby has stopped or falls behind, so a take-over would be slow. Run semel backup status."
+
       - alert: SemelEffectsUnknown
         expr: sum by (destination) (semel_destination_effects_unknown) > 0
         labels: { severity: page }

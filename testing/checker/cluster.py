@@ -127,7 +127,7 @@ def get(node: int, path: str, method: str = "GET") -> Any:
         connection.close()
 
 
-def write_cluster_file(listed: list[int]) -> None:
+def write_cluster_file(listed: list[int], file: str = "cluster.toml") -> None:
     text = f'groups = {plan["groups"]}\nloops = {plan["loops"]}\napplications = ["jars/0/apps.jar"]\nidempotency-retention = "{options.forget or 604800}s"\n'
     text += (
         f'erasure-delay = "{plan["erasure"]}s"\n'
@@ -158,8 +158,8 @@ def write_cluster_file(listed: list[int]) -> None:
         )
     text += f'[settings.outbox]\noutcome-retention = "{plan["retention"]}s"\ndestinations = "{", ".join(KINDS)}"\n'
     (folder / "next.toml").write_text(text)
-    os.replace(folder / "next.toml", folder / "cluster.toml")
-    if plan["tls"]:
+    os.replace(folder / "next.toml", folder / file)
+    if plan["tls"] and file == "cluster.toml":
         cli("certs")
 
 

@@ -10,6 +10,7 @@ import time
 from typing import Any
 
 from cluster import (
+    Process,
     booting,
     cli,
     disk,
@@ -24,28 +25,53 @@ from cluster import (
     provide,
     publish,
     sh,
+    spawn,
     start,
     stop,
     write_cluster_file,
 )
-from settings import KINDS, faults, folder, now, options, plan, state
+from settings import KINDS, SEMEL, faults, folder, now, options, plan, state
+
+
+def follow(node: int) -> Process:
+    """Starts a node of the standby."""
+    words = ["restore", "--follow", "--config", "standby.toml", "--id", node, "--data", disk(node) / "data"]
+    return spawn(f"follower-{node}", [SEMEL, *words], SEMEL_JAVA_OPTS="-Xmx512m -XX:TieredStopAtLevel=1")
+
+
+def start_standby(new: list[int], rng: random.Random) -> list[Process]:
+    """Returns once the new nodes have followed the archive, and one of them has been killed and started again."""
+    write_cluster_file(new, "standby.toml")
+    followers = [follow(node) for node in new]
+    for node in new:
+        while "is current" not in (folder / f"follower-{node}.log").read_text() and not over.wait(0.2):
+            pass
+    over.wait(3 * rng.random())
+    end(followers[:1])
+    return [follow(new[0]), *followers[1:]]
+
+
+def end(followers: list[Process]) -> None:
+    for follower in followers:
+        follower.kill()
+        follower.wait()
 
 
 def restore_lane(rng: random.Random) -> None:
     """Follows the checklist of docs/restore.md, onto five new machines. The old ones are destroyed first, or run on until then."""
     earliest, doubted, ends = now(), False, []
     for number in range(1, 9):
+        new = [10 * number + each for each in range(1, options.size + 1)]
+        for node in new:
+            provide(node)
+        followers = start_standby(new, rng) if options.standby else []
         if not state.get("restoring") and over.wait(rng.choice([1, 4, 8, 15]) + 5 * (number == 1)):
+            end(followers)
             return
         state["closing"], began = True, now()
         while held:
             time.sleep(0.1)
-        kind, old, new, survives = (
-            rng.choice(options.restores.split(",")),
-            list(members),
-            [10 * number + each for each in range(1, options.size + 1)],
-            rng.random() < 0.4,
-        )
+        kind, old, survives = rng.choice(options.restores.split(",")), list(members), rng.random() < 0.4
         survives &= not booting  # A node that is still starting would read the new cluster file.
         at = max(earliest, now() - rng.choice([1, 3, 8, 20, 60])) if kind == "at" else None
         ends.append(now())
@@ -62,6 +88,7 @@ def restore_lane(rng: random.Random) -> None:
         publish("state.json", state)
         note("restore", kind=kind, at=at, lost=now(), survives=survives)
         stop([] if survives else old)
+        end(followers)
         if kind == "lossy":  # The archive loses its newest objects, and of each node's stream another number.
             cuts: dict[str, float] = collections.defaultdict(
                 lambda: rng.uniform(kept, time.time()) if rng.random() < 0.5 else kept
@@ -71,8 +98,6 @@ def restore_lane(rng: random.Random) -> None:
                     cuts[file.parts[file.parts.index("streams") + 1]] if "streams" in file.parts else kept
                 ):
                     file.unlink()
-        for node in new:
-            provide(node)
         write_cluster_file(new)
         words = ["--incomplete"] * (kind in ("incomplete", "lossy")) + (
             ["--at", datetime.datetime.fromtimestamp(at + plan["wall"], datetime.UTC).isoformat()[:23] + "Z"]

@@ -32,6 +32,7 @@ parser.add_argument(
     default="latest,latest,at,back,incomplete",
     help="the kinds of restore to choose from; add lossy for an archive that loses its end, which weakens the rules for messages",
 )
+parser.add_argument("--standby", action="store_true", help="restore from folders that have followed the archive")
 parser.add_argument(
     "--pad", type=int, help="half the size of Flow's largest calls, messages and timers; by default the seed chooses"
 )

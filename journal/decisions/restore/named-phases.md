@@ -14,4 +14,4 @@ The rules ask the log through an interface that only reads, and a step that chan
 
 **Check.** `GateStateTest` tries every order of news, orders, commits and new views until no new state turns up, at levels 11 and 12. It holds each step to the rules for what may leave. It merges states whose ops lie alike to the view's start and the commit number, so it is exhaustive only up to that.
 
-**One difference.** A review that changes several things now logs the attachment once, where it logged each change into the same entry.
+**One difference.** A review that changes several things now logs the attachment once, where it logged each change into the same entry. With only that changed in the old gate, 48 seeds had the same digest of all 5.1 million steps under both.

@@ -2,6 +2,7 @@ package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.backup.layout.Archive;
 import dev.semel.cli.backup.ArchiveSummary;
 import dev.semel.cli.backup.ArchiveVerification;
 import dev.semel.cli.backup.ConfiguredArchive;
@@ -73,6 +74,18 @@ public final class BackupCommand {
           boolean onlyLatest)
       throws IOException {
     return ArchiveVerification.run(ConfiguredArchive.open(config.read()), onlyLatest, output);
+  }
+
+  @Command(
+      name = "forget-standby",
+      description = "Ends the warnings about a standby that you have stopped for good.")
+  void forgetStandby() throws IOException {
+    Archive archive = ConfiguredArchive.open(config.read());
+    for (String history : archive.histories()) {
+      archive.standby(history).forget();
+    }
+    output.result(
+        Map.of(), "The standby is forgotten. A node of it that still follows shows again.");
   }
 
   @Command(

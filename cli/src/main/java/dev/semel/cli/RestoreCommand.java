@@ -10,6 +10,7 @@ import dev.semel.server.config.BackupSettings;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.restore.FolderRestore;
+import dev.semel.server.restore.FolderStandby;
 import dev.semel.server.restore.Planner;
 import dev.semel.server.restore.RestoreRequest;
 import dev.semel.server.restore.RestoreRequest.Trust;
@@ -24,6 +25,7 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,13 +62,23 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The node's number in the cluster file.")
   private int id;
 
-  @Option(names = "--data", required = true, paramLabel = "DIR", description = "An empty folder.")
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "An empty folder, or a standby's.")
   private Path data;
 
   @Option(
       names = "--take-over",
       description = "Shut the old cluster out for good, so that the new one can take its place.")
   private boolean takeOver;
+
+  @Option(
+      names = "--follow",
+      description =
+          "Keep the folder current until stopped, as a standby that can take over in minutes.")
+  private boolean follow;
 
   @Option(
       names = "--at",
@@ -103,7 +115,7 @@ final class RestoreCommand implements Callable<Integer> {
   private @Nullable Path plans;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterFile file = config.read();
     BackupSettings backup = file.backup();
     if (backup == null) {
@@ -111,11 +123,15 @@ final class RestoreCommand implements Callable<Integer> {
     } else if (takeOver && plans != null) {
       throw new BadSetting("--plans is for a drill; a take-over must write to the archive");
     }
+    String wanted = history == null ? null : history.strip().toLowerCase(Locale.ROOT);
+    if (follow) {
+      return follow(file, backup, wanted);
+    }
     RestoreRequest request =
         new RestoreRequest(
             file.nodes().stream().sorted(Comparator.comparingInt(NodeEntry::id)).toList(),
             takeOver,
-            history == null ? null : history.strip().toLowerCase(Locale.ROOT),
+            wanted,
             at == null ? null : millisOf(at),
             incomplete ? Trust.INCOMPLETE : moved ? Trust.MOVED : Trust.AS_FOUND,
             backup.effectsWait(),
@@ -136,6 +152,22 @@ final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
+  private int follow(ClusterFile file, BackupSettings backup, @Nullable String wanted)
+      throws IOException, InterruptedException {
+    if (takeOver || at != null || incomplete || moved || afresh || plans != null) {
+      throw new BadSetting(
+          "--follow takes no option but --history; to take over, stop it, and run the command with --take-over in its place");
+    }
+    String next =
+        new FolderStandby(backup.open(), backup.url(), file, id, output::progress)
+            .run(data, wanted);
+    output.result(
+        Map.of("history", next),
+        "This standby is taking over as cluster %s. Run `semel restore --take-over` on this folder too."
+            .formatted(next));
+    return 0;
+  }
+
   /** A time needs its zone, since the machines of one restore may have different ones. */
   static long millisOf(String text) {
     try {
@@ -152,6 +184,9 @@ final class RestoreCommand implements Callable<Integer> {
         "Node %d of cluster %s is restored from %s: %d groups, %d open effects.\n"
             .formatted(
                 id, result.history(), result.source(), result.groups(), result.openEffects()));
+    if (result.keptGroups() > 0) {
+      text.append("The standby had %d of those groups.\n".formatted(result.keptGroups()));
+    }
     if (result.lastEntryMillis() > 0) {
       text.append("Its last entry is of " + Instant.ofEpochMilli(result.lastEntryMillis()) + ".\n");
     }

@@ -13,9 +13,11 @@ import com.sun.net.httpserver.HttpServer;
 import dev.semel.backup.store.Vault;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.processes.JavaProcess;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.map.StatusJson;
+import dev.semel.storage.Folders;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -174,6 +176,51 @@ class ErasureTest extends ProcessTest {
     }
   }
 
+  @Test
+  void aPurgeReachesAStandbyAndTheHistoryThatItHasReplaced() throws Exception {
+    Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
+    String settings =
+        """
+        groups = 1
+        loops = 1
+        erasure-delay = "1s"
+        backup = { url = "%1$s/archive", key = "${file:%1$s/backup.key}", retention = "8s" }
+        """
+            .formatted(folder);
+    cluster.configure(settings, 1).startAll();
+    try (LocalCluster standby =
+            new LocalCluster(folder.resolve("standby"), Semel.class, JavaProcess.LIGHT_OPTIONS)
+                .configure(settings, 1);
+        JavaProcess follower = StandbyTest.startFollower(standby, 1)) {
+      for (String key : List.of("ann", "bob")) {
+        send(cluster, command("notes", key, "keep", "\"KEY-secret-\""));
+      }
+      eventually(() -> assertThat(findingsIn("standby")).contains("blocks ann-secret-years"));
+      send(cluster, command("notes", "ann", "purge", "{}"));
+      eventually(
+          () ->
+              assertThat(findingsIn("standby"))
+                  .noneMatch(found -> found.contains("ann-"))
+                  .contains("blocks bob-secret-years"));
+
+      cluster.close();
+      Folders.delete(cluster.data(1));
+      follower.kill();
+      assertThat(StandbyTest.restore(standby, 1, "--take-over").succeeded().out())
+          .contains("The standby had 1");
+      standby.startAll();
+      send(standby, command("notes", "bob", "purge", "{}"));
+      eventually(() -> assertThat(findings()).isEmpty());
+    }
+  }
+
+  private static void send(LocalCluster to, Call call) throws IOException {
+    try (SemelClient client =
+        SemelClient.builder(to.urls()).deadline(LocalCluster.PATIENCE).build()) {
+      assertThat(client.send(call).join().status()).isEqualTo(200);
+    }
+  }
+
   private static Call command(String app, String key, String name, String json) {
     String body = json.replace("KEY", key).replace("PADDING", "so that it compresses ".repeat(30));
     return Call.command(app, key, name, "once" + body.hashCode(), body.getBytes(UTF_8));
@@ -188,19 +235,24 @@ class ErasureTest extends ProcessTest {
         .toList();
   }
 
-  /** Each secret, after the name of a folder that has it. A store packs packed bodies again. */
   private Set<String> findings() {
+    return findingsIn("");
+  }
+
+  /** Each secret, after the name of a folder that has it. A store packs packed bodies again. */
+  private Set<String> findingsIn(String subfolder) {
     Set<String> found = new TreeSet<>();
-    contents()
-        .forEach(
-            (file, bytes) -> {
-              String place =
-                  file.startsWith("archive") ? "archive" : file.getParent().getFileName() + "";
-              SECRET
-                  .matcher(allText(allText(bytes).toString().getBytes(ISO_8859_1)))
-                  .results()
-                  .forEach(it -> found.add(place + " " + it.group()));
-            });
+    Map<Path, byte[]> contents = contents();
+    contents.keySet().removeIf(file -> !file.toString().startsWith(subfolder));
+    contents.forEach(
+        (file, bytes) -> {
+          String place =
+              file.startsWith("archive") ? "archive" : file.getParent().getFileName() + "";
+          SECRET
+              .matcher(allText(allText(bytes).toString().getBytes(ISO_8859_1)))
+              .results()
+              .forEach(it -> found.add(place + " " + it.group()));
+        });
     return found;
   }
 

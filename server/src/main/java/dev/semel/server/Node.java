@@ -120,7 +120,11 @@ public final class Node implements AutoCloseable {
     folder = DataFolder.open(options.data());
     if (Files.exists(folder.unfinishedRestore())) {
       throw new BadSetting(
-          "the restore into " + folder + " has not finished; run the same `semel restore` again");
+          folder.followedHistory() != null
+              ? folder + " is a standby; run `semel restore --take-over` on it first"
+              : "the restore into "
+                  + folder
+                  + " has not finished; run the same `semel restore` again");
     }
     startedBlank = folder.isBlank();
     tokens =

@@ -18,7 +18,6 @@ import java.util.random.RandomGenerator;
  */
 public record Archive(Vault vault, boolean skipsBadObjects) {
   private static final String IDENTITY = "semel-archive";
-  private static final String HISTORIES = "histories";
 
   public Archive(Vault vault) {
     this(vault, false);
@@ -111,7 +110,7 @@ public record Archive(Vault vault, boolean skipsBadObjects) {
   /** Those that have begun, and have not expired. */
   public List<String> histories() throws IOException {
     List<String> names = new ArrayList<>();
-    for (String name : new NameIndex(vault).list(HISTORIES)) {
+    for (String name : new NameIndex(vault).list(CheckpointShelf.HISTORIES)) {
       if (name.matches("[0-9a-f]{12}") && !history(name).isVoid()) {
         names.add(name);
       }
@@ -119,7 +118,11 @@ public record Archive(Vault vault, boolean skipsBadObjects) {
     return names;
   }
 
+  public StandbyNotes standby(String cluster) {
+    return new StandbyNotes(vault, "standby/" + cluster);
+  }
+
   public ArchivedHistory history(String cluster) {
-    return new ArchivedHistory(vault, HISTORIES + "/" + cluster, skipsBadObjects);
+    return new ArchivedHistory(vault, CheckpointShelf.folderOf(cluster), skipsBadObjects);
   }
 }

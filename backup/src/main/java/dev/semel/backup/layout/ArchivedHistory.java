@@ -45,7 +45,7 @@ public final class ArchivedHistory {
   }
 
   public CheckpointShelf checkpoints(int group) {
-    return new CheckpointShelf(vault, folder + "/groups/" + group, skipsBadObjects);
+    return new CheckpointShelf(vault, folder, group, skipsBadObjects);
   }
 
   /** Whether the group's first upload has finished, even if its checkpoints were lost since. */

@@ -19,21 +19,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group's checkpoints. A new one shares parts only with the one just before it, and takes the
  * next number. So a part of an earlier number that no kept checkpoint lists is never needed again.
+ *
+ * <p>A restored history's first checkpoint may borrow parts of an earlier history. A later one only
+ * shares such parts, so once the first that is kept borrows none, none does.
  */
 public final class CheckpointShelf {
+  /** The folder that holds each history's. */
+  static final String HISTORIES = "histories";
+
   private static final int PART_BYTES = 4 << 20;
 
   private final Vault vault;
+  private final int group;
   private final String partsFolder;
   private final Series<ArchivedCheckpoint> series;
 
-  CheckpointShelf(Vault vault, String folder, boolean skipsBadObjects) {
+  CheckpointShelf(Vault vault, String historyFolder, int group, boolean skipsBadObjects) {
     this.vault = vault;
-    partsFolder = folder + "/parts";
+    this.group = group;
+    partsFolder = partsIn(historyFolder);
     series =
         new Series<>(
             vault,
-            folder + "/checkpoints",
+            historyFolder + "/groups/" + group + "/checkpoints",
             ArchivedCheckpoint::readFrom,
             skipsBadObjects ? this::before : null);
   }
@@ -59,14 +67,28 @@ public final class CheckpointShelf {
    */
   public ArchivedCheckpoint upload(StateStore.Snapshot snapshot, long wallMillis, long waitsFromOp)
       throws IOException {
+    return upload(snapshot, wallMillis, waitsFromOp, List.of());
+  }
+
+  /**
+   * The same for a checkpoint that calls wait for, which may borrow.
+   *
+   * @param ancestors the sealed histories that have led to this one, oldest first. If there are
+   *     none, the checkpoint has only parts of its own history.
+   */
+  public ArchivedCheckpoint upload(
+      StateStore.Snapshot snapshot, long wallMillis, long waitsFromOp, List<String> ancestors)
+      throws IOException {
     ArchivedCheckpoint previous = series.latest();
     if (previous != null && previous.op() >= snapshot.checkpoint().op()) {
       return previous;
     }
     long number = previous == null ? 1 : previous.number() + 1;
     Map<String, Part> shared = new HashMap<>();
-    if (previous != null) {
-      presentOf(previous).forEach(part -> shared.put(part.digest(), part));
+    for (Part part : presentOf(previous == null ? lentBy(ancestors) : previous.parts())) {
+      if (!part.isBorrowed() || !ancestors.isEmpty()) {
+        shared.put(part.digest(), part);
+      }
     }
     Set<String> begun = Set.copyOf(vault.list(partsFolder + "/" + number));
     List<Part> parts = new ArrayList<>();
@@ -78,7 +100,7 @@ public final class CheckpointShelf {
       Part part = shared.get(digest);
       if (part == null) {
         byte[] bytes = chunk.bytes().get();
-        part = new Part(number, digest, bytes.length);
+        part = new Part(number, digest, bytes.length, "");
         if (!begun.contains(digest)) {
           vault.put(nameOf(part), bytes); // Another node's copy of a sealed file serves as well.
         }
@@ -88,6 +110,22 @@ public final class CheckpointShelf {
     ArchivedCheckpoint made =
         new ArchivedCheckpoint(number, snapshot.checkpoint(), wallMillis, waitsFromOp, parts);
     return publish(made, previous);
+  }
+
+  /** The parts of the latest checkpoint among those histories. No pruning of theirs takes them. */
+  private List<Part> lentBy(List<String> ancestors) throws IOException {
+    for (String history : ancestors.reversed()) {
+      try {
+        ArchivedCheckpoint latest =
+            new CheckpointShelf(vault, folderOf(history), group, false).series.latest();
+        if (latest != null) {
+          return latest.parts().stream().map(part -> part.lentBy(history)).toList();
+        }
+      } catch (BadArchive damaged) {
+        break; // It would only have saved time.
+      }
+    }
+    return List.of();
   }
 
   /** Storage that is put back during an upload loses parts. */
@@ -105,16 +143,16 @@ public final class CheckpointShelf {
 
   /** Whether the store has all of a checkpoint's parts. */
   public boolean isWhole(ArchivedCheckpoint checkpoint) throws IOException {
-    return presentOf(checkpoint).size() == checkpoint.parts().size();
+    return presentOf(checkpoint.parts()).size() == checkpoint.parts().size();
   }
 
-  private List<Part> presentOf(ArchivedCheckpoint checkpoint) throws IOException {
+  private List<Part> presentOf(List<Part> parts) throws IOException {
     Set<String> names = new HashSet<>();
-    for (long owner : checkpoint.owners()) {
-      names.addAll(namesOf(owner));
+    for (String folder : parts.stream().map(this::folderOf).distinct().toList()) {
+      names.addAll(namesIn(folder));
     }
     List<Part> present = new ArrayList<>();
-    for (Part part : checkpoint.parts()) {
+    for (Part part : parts) {
       if (names.contains(nameOf(part)) || vault.has(nameOf(part))) {
         present.add(part);
       }
@@ -122,10 +160,8 @@ public final class CheckpointShelf {
     return present;
   }
 
-  private List<String> namesOf(long owner) throws IOException {
-    return vault.list(partsFolder + "/" + owner).stream()
-        .map(digest -> nameOf(new Part(owner, digest, 0)))
-        .toList();
+  private List<String> namesIn(String folder) throws IOException {
+    return vault.list(folder).stream().map(digest -> folder + "/" + digest).toList();
   }
 
   /** Gives a checkpoint's chunks in order, as {@link StateStore.Install#add} takes them. */
@@ -148,12 +184,29 @@ public final class CheckpointShelf {
     Set<String> needed = parts.stream().map(this::nameOf).collect(Collectors.toSet());
     for (long owner : Series.numbersIn(vault, partsFolder)) {
       if (owner <= first) {
-        vault.deleteAll(namesOf(owner).stream().filter(name -> !needed.contains(name)).toList());
+        vault.deleteAll(
+            namesIn(partsFolder + "/" + owner).stream()
+                .filter(name -> !needed.contains(name))
+                .toList());
       }
     }
   }
 
   private String nameOf(Part part) {
-    return partsFolder + "/" + part.owner() + "/" + part.digest();
+    return folderOf(part) + "/" + part.digest();
+  }
+
+  private String folderOf(Part part) {
+    return (part.isBorrowed() ? partsIn(folderOf(part.lender())) : partsFolder)
+        + "/"
+        + part.owner();
+  }
+
+  private String partsIn(String historyFolder) {
+    return historyFolder + "/groups/" + group + "/parts";
+  }
+
+  static String folderOf(String history) {
+    return HISTORIES + "/" + history;
   }
 }

@@ -19,7 +19,8 @@ public final class Retention {
    * Stores a manifest, and deletes what it leaves out. Each group keeps its last checkpoint from
    * before the cut-off and all that follows, and so always its latest, whatever the clocks say.
    *
-   * @return whether the history reaches back to the cut-off, so that its ancestors may expire
+   * @return whether the history reaches back to the cut-off and borrows nothing, so that its
+   *     ancestors may expire
    */
   public static boolean prune(
       ArchivedHistory history,
@@ -75,7 +76,9 @@ public final class Retention {
           .deleteBefore(first.getValue().number(), first.getValue().parts());
     }
     history.manifests().deleteBefore(whole.number() - SPARE_MANIFESTS);
-    return firsts.values().stream().filter(it -> it.wallMillis() <= cutOffMillis).count()
+    return firsts.values().stream()
+            .filter(it -> it.wallMillis() <= cutOffMillis && !it.borrows())
+            .count()
         == firstOps.length;
   }
 

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** One history, as far as its streams reached when this reader was made. Thread-safe. */
 public final class HistoryReader {
@@ -82,6 +84,11 @@ public final class HistoryReader {
     return all;
   }
 
+  /** The entries before this checkpoint may have expired. */
+  public ArchivedCheckpoint firstCheckpoint(int group) throws IOException {
+    return history.checkpoints(group).series().get(keptCheckpoints(group).first());
+  }
+
   /** The group's last checkpoint that was made by this time, or else its first. */
   public ArchivedCheckpoint checkpointAt(int group, long wallMillis) throws IOException {
     Span kept = keptCheckpoints(group);
@@ -108,6 +115,37 @@ public final class HistoryReader {
       }
     }
     return new GroupEnd(latest, op, Math.min(op, commit), waitsFromOp != 0 && waitsFromOp <= op);
+  }
+
+  /** The last committed entry that the streams' marks call archived. It makes no request. */
+  public LogPoint markedEnd(int group) {
+    long op =
+        marksOf(group).mapToLong(it -> Math.min(it.archivedOp(), it.commit())).max().orElse(0);
+    return new LogPoint(op, onlyOf(markedHashes(group, op)));
+  }
+
+  /** The log's hash at a group's end, or 0 unless all that name one agree. */
+  public long hashAt(int group, GroupEnd end) {
+    LongStream marked = markedHashes(group, end.op());
+    return onlyOf(
+        end.latest().op() == end.op()
+            ? LongStream.concat(marked, LongStream.of(end.latest().checkpoint().hash()))
+            : marked);
+  }
+
+  private Stream<Mark> marksOf(int group) {
+    return ends.values().stream()
+        .flatMap(end -> end.marks().stream())
+        .filter(mark -> mark.group() == group);
+  }
+
+  private LongStream markedHashes(int group, long op) {
+    return marksOf(group).filter(it -> it.archivedOp() == op).mapToLong(Mark::archivedHash);
+  }
+
+  private static long onlyOf(LongStream hashes) {
+    long[] different = hashes.distinct().toArray();
+    return different.length == 1 ? different[0] : 0;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.semel.backup.read;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -13,7 +14,29 @@ public final class IoTasks {
     T run() throws IOException;
   }
 
+  /** The same on one of several items. */
+  public interface Work<T> {
+    void on(T item) throws IOException;
+  }
+
   private IoTasks() {}
+
+  /** Returns once the work on every item has ended, even if some has failed. */
+  public static <T> void forEach(Collection<T> items, Work<T> work, Executor executor)
+      throws IOException {
+    await(
+        CompletableFuture.allOf(
+            items.stream()
+                .map(
+                    item ->
+                        start(
+                            () -> {
+                              work.on(item);
+                              return item;
+                            },
+                            executor))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
 
   public static <T> CompletableFuture<T> start(Task<T> task, Executor executor) {
     return CompletableFuture.supplyAsync(

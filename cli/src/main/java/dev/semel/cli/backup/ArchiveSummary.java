@@ -8,6 +8,7 @@ import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.server.restore.HistoryLines;
 import dev.semel.server.restore.PlanDraft;
 import dev.semel.server.restore.Planner;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code semel backup status} prints. */
@@ -63,6 +65,13 @@ public final class ArchiveSummary {
     }
   }
 
+  private record Standby(String history, int node, long lagMillis) {
+    String line() {
+      return "\nNode %d of the standby of %s %s."
+          .formatted(node, history, ArchiveStatus.describeStandby(lagMillis));
+    }
+  }
+
   /** Returns the exit code. */
   public static int print(Archive archive, String url, @Nullable String detached, Output output)
       throws IOException {
@@ -85,7 +94,21 @@ public final class ArchiveSummary {
           (it.checkpointBytes() >> 20) + " MiB",
           it.verdict());
     }
-    output.result(Map.of("histories", all), table.toString().strip());
+    List<Standby> standby = new ArrayList<>();
+    for (Summary each : all) {
+      if (!each.sealed()) {
+        long now = System.currentTimeMillis();
+        archive
+            .standby(each.history())
+            .all()
+            .forEach(
+                (node, it) -> standby.add(new Standby(each.history(), node, it.lagMillisAt(now))));
+      }
+    }
+    output.result(
+        Map.of("histories", all, "standby", standby),
+        table.toString().strip()
+            + standby.stream().map(Standby::line).collect(Collectors.joining()));
     List<String> replaced = new ArrayList<>();
     for (Summary each : all) {
       if (!each.sealed() && each.latest() != null) {

@@ -8,8 +8,10 @@ import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.layout.Retention;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.base.Interval;
 import dev.semel.format.Attachment;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.HostPorts;
@@ -68,7 +70,7 @@ final class ArchiveUpkeep {
               group, stored.op(), stored.checkpoint().hash(), Reached.CHECKPOINT, stored.number()),
           stored.wallMillis(),
           stored.parts().stream()
-              .filter(part -> part.owner() == stored.number())
+              .filter(part -> part.owner() == stored.number() && !part.isBorrowed())
               .mapToLong(ArchivedCheckpoint.Part::bytes)
               .sum(),
           notedOps);
@@ -138,8 +140,8 @@ final class ArchiveUpkeep {
           () -> {
             var description = ports.describer().describe(history, cluster.groupCount());
             if (Retention.prune(history, description, now, now - ports.retention().toMillis())) {
-              for (String ancestor :
-                  ports.ancestry().before(HexFormat.of().toHexDigits(cluster.id, 12))) {
+              for (String ancestor : ancestors()) {
+                ports.archive().standby(ancestor).forget();
                 ports.archive().history(ancestor).expire();
               }
             }
@@ -154,6 +156,19 @@ final class ArchiveUpkeep {
             prunes.expedite();
             tasks.loop().schedule(5 * RETRY_NANOS, () -> pruning = false);
           });
+    }
+  }
+
+  private List<String> ancestors() throws IOException {
+    return ports.ancestry().before(HexFormat.of().toHexDigits(cluster.id, 12));
+  }
+
+  /** A damaged plan must not hold up a checkpoint. */
+  private List<String> lenders() throws IOException {
+    try {
+      return ancestors();
+    } catch (BadArchive damaged) {
+      return List.of();
     }
   }
 
@@ -243,13 +258,17 @@ final class ArchiveUpkeep {
           && !attachment.allowsCheckpoint(known.id, known.origins, view)) {
         return last;
       }
+      // Calls wait for a bridge, so it borrows. The next regular checkpoint uploads its own parts.
+      boolean mayBorrow =
+          candidate.neededOp() >= 0 && metadata.featureLevel() >= FeatureLevel.FEWER_CHOICES;
       return Optional.of(
           Latest.of(
               group,
               shelf.upload(
                   snapshot,
                   Math.max(candidate.wallMillis(), metadata.time().wallMillis()),
-                  attachment.waitsFromOp(cluster.id, known.id, known.origins)),
+                  attachment.waitsFromOp(cluster.id, known.id, known.origins),
+                  mayBorrow ? lenders() : List.of()),
               notedOps));
     }
   }

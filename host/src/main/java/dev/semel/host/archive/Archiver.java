@@ -15,6 +15,7 @@ import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.ArchiveNews;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -47,6 +48,7 @@ public final class Archiver {
   private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
   private final ArchiveAudit audit;
   private final ArchiveReader reader;
+  private final StandbyWatch standby;
   final ShortfallNotes notes;
   final StreamUploader stream;
   final SharingCheck sharing;
@@ -87,6 +89,7 @@ public final class Archiver {
     reader = new ArchiveReader(ports.archive(), history, tasks);
     notes = new ShortfallNotes(ports.archive(), history, tasks, cluster.groupCount());
     audit = new ArchiveAudit(cluster, losses, tasks, stream);
+    standby = new StandbyWatch(ports.archive().standby(name), tasks);
     upkeep = new ArchiveUpkeep(cluster, ports, history, tasks, host);
   }
 
@@ -120,7 +123,9 @@ public final class Archiver {
         Map.of(),
         stream.bytes.sum(),
         stream.objects.sum(),
-        known == null ? List.of() : known.ops());
+        known == null ? List.of() : known.ops(),
+        Map.of(),
+        cluster.leadsHere(0) ? standby.lagMillis() : Map.of());
   }
 
   /** A value that changes when the archive fails, works again, or proves to be another. */
@@ -180,6 +185,12 @@ public final class Archiver {
     Members members = timekeepers;
     if (members != null && stream.known() != null) {
       upkeep.pruneIfDue(nanoTime.getAsLong(), members);
+      long wallMillis = agreedMillis(members);
+      if (!cluster.leadsHere(0)) {
+        standby.forget();
+      } else if (wallMillis != AgreedTime.UNKNOWN) {
+        standby.readIfDue(nanoTime.getAsLong(), wallMillis);
+      }
     }
     loop.schedule(NEWS_NANOS, this::tick);
   }

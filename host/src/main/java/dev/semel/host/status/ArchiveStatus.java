@@ -1,6 +1,8 @@
 package dev.semel.host.status;
 
 import dev.semel.backup.layout.Shortfall;
+import dev.semel.backup.layout.StandbyNote;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param archivedOps how far the node believes each group to be archived; empty if it has no idea
  * @param ungatedOps for each group whose primary a restore has not heard, and whose log here says
  *     that effects do not wait, that log's last op. It is empty unless a restore asks.
+ * @param standbyLagMillis by node of a standby. Only the primary of group 0 reads it.
  */
 public record ArchiveStatus(
     @Nullable String url,
@@ -33,7 +36,14 @@ public record ArchiveStatus(
     long uploadedBytes,
     long uploadedObjects,
     List<Long> archivedOps,
-    Map<Integer, Long> ungatedOps) {
+    Map<Integer, Long> ungatedOps,
+    Map<Integer, Long> standbyLagMillis) {
+  /** A standby's rounds are seconds apart, so one that lags by more has stopped or is too slow. */
+  private static final long LATE_STANDBY_MILLIS = 120_000;
+
+  /** See {@link StandbyNote#lagMillisAt}. */
+  private static final long NEVER_CURRENT_MILLIS = Duration.ofDays(3650).toMillis();
+
   public static final ArchiveStatus NONE =
       new ArchiveStatus(null, null, null, false, 0, Map.of(), 0, 0, List.of());
 
@@ -41,6 +51,7 @@ public record ArchiveStatus(
   public ArchiveStatus {
     archivedOps = Objects.requireNonNullElse(archivedOps, List.of());
     ungatedOps = Objects.requireNonNullElse(ungatedOps, Map.of());
+    standbyLagMillis = Objects.requireNonNullElse(standbyLagMillis, Map.of());
   }
 
   /** A status that says nothing of the groups that other nodes lead. */
@@ -64,6 +75,7 @@ public record ArchiveStatus(
         uploadedBytes,
         uploadedObjects,
         archivedOps,
+        Map.of(),
         Map.of());
   }
 
@@ -105,7 +117,15 @@ public record ArchiveStatus(
         uploadedBytes,
         uploadedObjects,
         archivedOps,
-        ungated);
+        ungated,
+        standbyLagMillis);
+  }
+
+  /** A clause about a node of a standby. */
+  public static String describeStandby(long lagMillis) {
+    return lagMillis > NEVER_CURRENT_MILLIS
+        ? "has yet to catch up"
+        : "is " + lagMillis / 1000 + " s behind";
   }
 
   /** What this status of an old node tells a restore against the archive. */
@@ -145,6 +165,13 @@ public record ArchiveStatus(
     } else if (lagMillis > 5_000) {
       warnings.add("its archive is " + lagMillis / 1000 + " s behind");
     }
+    standbyLagMillis.entrySet().stream()
+        .filter(it -> it.getValue() > LATE_STANDBY_MILLIS)
+        .forEach(
+            it ->
+                warnings.add(
+                    "node %d of its standby %s; see the output of its `semel restore --follow`, or if it is gone for good, run `semel backup forget-standby`"
+                        .formatted(it.getKey(), describeStandby(it.getValue()))));
     groups.forEach(
         (state, count) -> {
           String text =

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's files, held by one process at a time. The log and the store share a subfolder, so that
@@ -42,6 +43,7 @@ public final class DataFolder implements Closeable {
   private static final int OFFER_FORMAT = 1;
   private static final String CLUSTER = "cluster";
   private static final int CLUSTER_FORMAT = 1;
+  private static final String FOLLOWED = "followed";
 
   /** The number of the node that the folder belongs to, and that node's copy of the map. */
   public record MapFile(int node, ClusterMap map) {}
@@ -223,9 +225,48 @@ public final class DataFolder implements Closeable {
     return root.resolve("restoring");
   }
 
+  /** An empty folder for a store that is thrown away. {@link #open} deletes it too. */
+  public Path newScratch() throws IOException {
+    Folders.create(rehearsalOf(root));
+    Folders.makePrivate(rehearsalOf(root));
+    return rehearsalOf(root);
+  }
+
+  /** The history that the store follows as a standby, or null if it follows none. */
+  public @Nullable String followedHistory() throws IOException {
+    try {
+      return ChecksummedFile.read(
+              root.resolve(CURRENT).resolve(FOLLOWED), CLUSTER_FORMAT, ByteReader::text)
+          .orElse(null);
+    } catch (DamagedDisk unreadable) {
+      return null;
+    }
+  }
+
+  /** It lasts until {@link #deleteCurrent} or {@link #stopFollowing}. */
+  public void setFollowedHistory(String history) throws IOException {
+    Folders.create(root.resolve(CURRENT));
+    Folders.makePrivate(root.resolve(CURRENT));
+    Folders.replace(
+        root.resolve(CURRENT).resolve(FOLLOWED),
+        ChecksummedFile.wrap(CLUSTER_FORMAT, out -> out.text(history)));
+  }
+
+  public void stopFollowing() throws IOException {
+    if (Files.deleteIfExists(root.resolve(CURRENT).resolve(FOLLOWED))) {
+      Folders.sync(root.resolve(CURRENT));
+    }
+  }
+
+  /** Undoes what an interrupted restore has {@linkplain #bindTo bound} a standby's store to. */
+  public void unbind() throws IOException {
+    Files.deleteIfExists(root.resolve(CURRENT).resolve(CLUSTER));
+  }
+
   /** Deletes what an interrupted restore has built. */
   public void deleteCurrent() throws IOException {
     if (Files.exists(root.resolve(CURRENT))) {
+      stopFollowing();
       Folders.delete(root.resolve(CURRENT));
     }
   }

@@ -160,6 +160,10 @@ final class NodeMetrics implements MultiCollector {
           state.name().toLowerCase(Locale.ROOT), (long) archive.groups().getOrDefault(state, 0));
     }
     return List.of(
+        gauge(
+            "standby_lag_seconds",
+            "How far the slowest node of a standby is behind the archive. One node reports it.",
+            archive.standbyLagMillis().values().stream().reduce(0L, Math::max) / 1000),
         flag(
             "archive_failing",
             "1 while an upload or a pruning fails.",

@@ -7,6 +7,7 @@ import dev.semel.engine.restore.GroupRestore;
 import dev.semel.format.Deployment;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.map.StatusJson;
+import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Folders;
 import dev.semel.storage.blocks.BlockStore;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one node's data folder from an archive. A node starts on it only once it is whole. */
@@ -34,6 +36,7 @@ public final class FolderRestore {
    *
    * @param source the history that the state was taken from
    * @param lastEntryMillis the wall time of the latest entry that was kept, or 0 if none has one
+   * @param keptGroups how many of the groups a standby had, so that no checkpoint was read
    * @param messageGaps the groups that have lost messages or answers which others have heard
    * @param messageGapsMillis the wall time at which the first of their logs ends, or 0 if this node
    *     holds none
@@ -47,6 +50,7 @@ public final class FolderRestore {
       long plannedMillis,
       long lastEntryMillis,
       int groups,
+      long keptGroups,
       long openEffects,
       long droppedCommands,
       List<Integer> messageGaps,
@@ -73,7 +77,7 @@ public final class FolderRestore {
     this.progress = progress;
   }
 
-  /** Restores into an empty folder, or one whose restore was interrupted. */
+  /** Restores into an empty folder, a standby's, or one whose restore was interrupted. */
   public Result run(Path root, boolean afresh) throws IOException {
     try (DataFolder folder = DataFolder.open(root)) {
       Path marker = folder.unfinishedRestore();
@@ -81,23 +85,27 @@ public final class FolderRestore {
         throw new IllegalArgumentException(
             root + " holds a node's data already; start the node on it, or name an empty folder");
       }
+      if (folder.followedHistory() != null && !planner.takesOver()) {
+        throw new IllegalArgumentException(
+            root
+                + " is a standby, which a drill would use up; add --take-over, or name an empty folder for a drill");
+      }
       byte[] noted = Files.exists(marker) && !afresh ? Files.readAllBytes(marker) : new byte[0];
       Claimant claimant = noted.length == 0 ? null : StatusJson.read(noted, Claimant.class);
       if (claimant == null || claimant.node != node || !planner.isFor(claimant.plan)) {
-        RestorePlan plan =
-            planner.planFor(
-                node,
-                afresh,
-                System::currentTimeMillis,
-                random,
-                new FolderTrial(archive, folder, node, progress));
+        FolderTrial trial = new FolderTrial(archive, folder, node, progress);
+        RestorePlan plan = planner.planFor(node, afresh, System::currentTimeMillis, random, trial);
+        trial.checkStandby(plan);
         Folders.replace(marker, new byte[0]);
-        folder.deleteCurrent();
         claimant =
             new Claimant(
-                plan, node, random.generateSeed(16), build(plan, folder, root.resolve(FINDINGS)));
+                plan,
+                node,
+                random.generateSeed(16),
+                buildOnAnyStandby(plan, folder, root.resolve(FINDINGS)));
         Folders.replace(marker, StatusJson.write(claimant));
       }
+      folder.stopFollowing();
       planner.claim(claimant.plan, node, claimant.nonce);
       String disk = Objects.requireNonNull(claimant.plan.map().founders().get(node));
       folder.offerDisk(node, HexFormat.fromHexDigitsToLong(disk));
@@ -109,6 +117,29 @@ public final class FolderRestore {
       throw new IOException(
           "the disk under " + root + " is faulty: " + damage.getMessage(), damage);
     }
+  }
+
+  /** Whether a store's own files are at fault. */
+  static boolean isDamage(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(it -> it instanceof DamagedDisk || it instanceof CorruptStore);
+  }
+
+  private Result buildOnAnyStandby(RestorePlan plan, DataFolder folder, Path findingsFile)
+      throws IOException, DamagedDisk {
+    if (folder.followedHistory() != null) {
+      try {
+        folder.unbind();
+        return build(plan, folder, findingsFile);
+      } catch (DamagedDisk | RuntimeException failure) {
+        if (!isDamage(failure)) {
+          throw failure;
+        }
+        progress.accept("The standby is damaged, and is built again: " + failure.getMessage());
+      }
+    }
+    folder.deleteCurrent();
+    return build(plan, folder, findingsFile);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Closing the timer ends the reports.
@@ -152,6 +183,7 @@ public final class FolderRestore {
           plan.wallMillis(),
           groups.stream().mapToLong(GroupRestore.Result::wallMillis).max().orElse(0),
           groups.size(),
+          builder.keptGroups(),
           groups.stream().mapToLong(GroupRestore.Result::openEffects).sum(),
           groups.stream().mapToLong(GroupRestore.Result::droppedCommands).sum(),
           gaps,

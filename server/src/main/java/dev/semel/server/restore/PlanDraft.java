@@ -180,8 +180,10 @@ public final class PlanDraft {
     GroupEnd end = reader(step.history()).end(group);
     Long atMillis = request.atMillis();
     ArchivedCheckpoint start = atMillis == null ? end.latest() : before(atMillis, step, group);
+    boolean keepsAll = atMillis == null && end.committedOp() == end.op();
     return new Group(
         new Log(step.history(), end.op()),
+        keepsAll ? reader(step.history()).hashAt(group, end) : 0,
         start.number(),
         end.committedOp(),
         atMillis,

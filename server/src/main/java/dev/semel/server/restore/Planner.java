@@ -181,6 +181,10 @@ public final class Planner {
     return Stream.iterate(parents.get(history), Objects::nonNull, parents::get).toList().reversed();
   }
 
+  boolean takesOver() {
+    return request.takeOver();
+  }
+
   /** Whether a plan was made for the same request. */
   boolean isFor(RestorePlan plan) {
     return plan.request().equals(request);

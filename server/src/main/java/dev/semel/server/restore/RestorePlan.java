@@ -1,12 +1,15 @@
 package dev.semel.server.restore;
 
+import dev.semel.backup.read.LogPoint;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
+import dev.semel.vsr.log.Checkpoint;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,8 @@ public record RestorePlan(
    * Where one group's state comes from.
    *
    * @param source its entries are kept up to {@code atMillis}, and the rest are the ledger's
+   * @param endHash the hash that the source's log must have at its end; or 0 if that is unknown, or
+   *     if not all of its entries are simply kept
    * @param checkpoint the number of the checkpoint of the source to start from
    * @param provedOp the source's last op that is known to have committed
    * @param later the histories after the source, whose entries are the ledger's too
@@ -47,6 +52,7 @@ public record RestorePlan(
    */
   public record Group(
       Log source,
+      long endHash,
       long checkpoint,
       long provedOp,
       @Nullable Long atMillis,
@@ -61,11 +67,17 @@ public record RestorePlan(
 
     Group with(List<Log> allLater, boolean isComplete, @Nullable String partedAt) {
       return new Group(
-          source, checkpoint, provedOp, atMillis, allLater, begun, isComplete, partedAt);
+          source, endHash, checkpoint, provedOp, atMillis, allLater, begun, isComplete, partedAt);
     }
 
     Group withBegun(List<String> histories) {
-      return new Group(source, checkpoint, provedOp, atMillis, later, histories, complete, parting);
+      return new Group(
+          source, endHash, checkpoint, provedOp, atMillis, later, histories, complete, parting);
+    }
+
+    /** A store at this very point needs neither the checkpoint nor any entry of the source. */
+    LogPoint end() {
+      return new LogPoint(source.endOp(), endHash);
     }
 
     /** The last op of a history that the group's restore reads, or -1 if it reads none. */
@@ -118,6 +130,23 @@ public record RestorePlan(
         throw new BadArchive(
             "the archive has lost entries of group %d whose messages or answers group %d has heard; put its newest objects back and add --afresh, or add --incomplete --afresh"
                 .formatted(other, group));
+      }
+    }
+  }
+
+  /** A standby reads only the archive, so one that has more shows that objects were lost. */
+  public void checkStandby(String followed, Map<Integer, Checkpoint> stored) throws BadArchive {
+    for (int number = 0; number < groups.size(); number++) {
+      Checkpoint has = stored.get(number);
+      long endOp = groups.get(number).endOpOf(followed);
+      if (has != null
+          && has.hash() != 0
+          && endOp >= 0
+          && has.op() > endOp
+          && groups.get(number).complete()) {
+        throw new BadArchive(
+            "the archive has lost entry %d of group %d, which this standby has read; put its newest objects back and add --afresh, or add --incomplete --afresh"
+                .formatted(endOp + 1, number));
       }
     }
   }

@@ -1,6 +1,8 @@
 package dev.semel.server.restore;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
@@ -9,6 +11,7 @@ import dev.semel.backup.layout.Origins;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.read.IoTasks;
+import dev.semel.backup.read.LogPoint;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
 import dev.semel.engine.restore.Cut;
@@ -36,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,11 +47,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Fills one node's empty store with its groups' first state in a new history. */
+/**
+ * Fills one node's store with its groups' first state in a new history. Of what a {@link Follower}
+ * has left there, it keeps each group that reaches the op and hash at which the plan ends.
+ */
 public final class StoreBuilder {
-  /** One write to the store unpacks about this much. */
-  private static final long WRITE_BYTES = 16 << 20;
-
   /**
    * The first epoch is at least this far above the archive's, since a surviving cluster may have
    * changed members since. It is a multiple of every size of group, so slots lead in their order.
@@ -69,8 +71,9 @@ public final class StoreBuilder {
   private final boolean isSealed;
 
   private final LongAdder bytesRead = new LongAdder();
-  private volatile String stage = "checkpoints";
+  private volatile String stage = "standby's last entries";
   private final EntryBatches batches;
+  private final FollowedGroups stored;
 
   /**
    * The workers restore groups in parallel, and report the findings. The readers wait for the
@@ -108,6 +111,7 @@ public final class StoreBuilder {
     this.workers = workers;
     this.readers = readers;
     this.findings = findings;
+    stored = new FollowedGroups(store, workers, readers);
     batches =
         new EntryBatches(
             workers, (group, entries) -> requireNonNull(groups.get(group)).restore.add(entries));
@@ -125,8 +129,12 @@ public final class StoreBuilder {
   }
 
   static List<Integer> groupsOf(int node, RestorePlan plan) {
-    return IntStream.range(0, plan.map().groups())
-        .filter(group -> plan.map().placement().get(group).contains(node))
+    return groupsOf(node, plan.map().placement());
+  }
+
+  static List<Integer> groupsOf(int node, List<List<Integer>> placement) {
+    return IntStream.range(0, placement.size())
+        .filter(group -> placement.get(group).contains(node))
         .boxed()
         .toList();
   }
@@ -144,18 +152,47 @@ public final class StoreBuilder {
   /** Returns once the store is durable, with the result of each of the node's groups. */
   public List<GroupRestore.Result> build() throws IOException {
     try {
-      inEachGroup(Group::install);
+      stored.keepOnly(groups.keySet());
+      catchUp();
+      stage = "checkpoints";
+      IoTasks.forEach(groups.values(), Group::install, workers);
       for (int round = 0; replayRound(round); ) {
         round++;
       }
       clockLeads.check();
+      for (Group group : groups.values()) {
+        group.checkEndOfSource();
+      }
       stage = "start of the new history";
-      inEachGroup(Group::finish);
+      IoTasks.forEach(groups.values(), Group::finish, workers);
     } finally {
       batches.await();
     }
     store.flush();
     return groups.values().stream().map(group -> requireNonNull(group.result)).toList();
+  }
+
+  /** How many groups needed no checkpoint, once they are built. */
+  public long keptGroups() {
+    return groups.values().stream().filter(group -> group.isKept).count();
+  }
+
+  private void catchUp() throws IOException {
+    Map<String, List<Group>> bySource =
+        groups.values().stream()
+            .filter(it -> it.planned.endHash() != 0 && stored.pointOf(it.number).hash() != 0)
+            .collect(groupingBy(it -> it.planned.source().history(), TreeMap::new, toList()));
+    for (Map.Entry<String, List<Group>> source : bySource.entrySet()) {
+      HistoryReader reader =
+          new HistoryReader(archive.history(source.getKey()).skippingBadObjects());
+      Map<Integer, Long> throughOps = new TreeMap<>();
+      for (Group group : source.getValue()) {
+        if (stored.mayGoOn(group.number, reader)) {
+          throughOps.put(group.number, group.planned.end().op());
+        }
+      }
+      stored.advance(reader, throughOps);
+    }
   }
 
   /** The latest deployment that any of the groups names, once they are built. */
@@ -275,7 +312,11 @@ public final class StoreBuilder {
   }
 
   private void add(StreamSegment.Run run) throws IOException {
-    ClockLeads.GroupTimes times = requireNonNull(groups.get(run.group())).times;
+    Group group = requireNonNull(groups.get(run.group()));
+    if (group.isInSource) {
+      group.sourceHash = run.entries().getLast().hash();
+    }
+    ClockLeads.GroupTimes times = group.times;
     if (times != null) {
       run.entries().forEach(times::add);
     }
@@ -302,24 +343,6 @@ public final class StoreBuilder {
     return still;
   }
 
-  private interface Work {
-    void on(Group group) throws IOException;
-  }
-
-  private void inEachGroup(Work work) throws IOException {
-    List<CompletableFuture<?>> tasks = new ArrayList<>();
-    for (Group group : groups.values()) {
-      tasks.add(
-          IoTasks.start(
-              () -> {
-                work.on(group);
-                return group;
-              },
-              workers));
-    }
-    IoTasks.await(CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)));
-  }
-
   /** One of the node's groups. One worker at a time has it. */
   private final class Group {
     final int number;
@@ -334,6 +357,11 @@ public final class StoreBuilder {
     /** Of the checkpoint that the next entries must follow, or 0 if they follow none. */
     long checkpointHash;
 
+    /** Of the last entry of the source that has been read. */
+    long sourceHash;
+
+    boolean isInSource = true;
+    boolean isKept;
     GroupRestore.@Nullable Result result;
 
     Group(int number, Attachment attachment) throws IOException {
@@ -376,8 +404,19 @@ public final class StoreBuilder {
       return GroupMetadata.read(store.rows(number));
     }
 
-    /** A checkpoint's time is its uploader's, so its entries may turn out to be too late. */
     void install() throws IOException {
+      isKept = planned.end().isProved(stored.pointOf(number));
+      if (!isKept) {
+        installCheckpoint();
+      }
+      Checkpoint start = requireNonNull(store.checkpoints().get(number));
+      checkpointHash = start.hash();
+      sourceHash = start.hash();
+      highestView = start.view();
+    }
+
+    /** A checkpoint's time is its uploader's, so its entries may turn out to be too late. */
+    private void installCheckpoint() throws IOException {
       CheckpointShelf shelf = archive.history(planned.source().history()).checkpoints(number);
       long next = planned.checkpoint();
       do {
@@ -387,12 +426,12 @@ public final class StoreBuilder {
         }
         load(number, shelf, shelf.series().get(next--));
       } while (metadata().time().hybrid() > lastHybrid);
-      highestView = requireNonNull(store.checkpoints().get(number)).view();
     }
 
     /** Returns the op after which a later history's own entries start. */
     long begin(Log log) throws IOException {
       checkpointHash = 0;
+      isInSource = false;
       String name = RestorePlan.startOf(log.history(), number);
       boolean isLacking = log.endOp() == 0 && !planned.begun().contains(log.history());
       byte[] start = isLacking ? null : archive.vault().get(name);
@@ -420,17 +459,15 @@ public final class StoreBuilder {
     private void load(int into, CheckpointShelf shelf, ArchivedCheckpoint checkpoint)
         throws IOException {
       checkpointHash = checkpoint.checkpoint().hash();
-      StateStore.Install install = store.beginInstall(into);
-      try {
-        for (ArchivedCheckpoint.Part part : checkpoint.parts()) {
-          install.add(shelf.read(part));
-          bytesRead.add(part.bytes());
-        }
-      } catch (IOException | RuntimeException failure) {
-        install.abort();
-        throw failure;
+      stored.install(into, shelf, checkpoint, bytesRead::add);
+    }
+
+    void checkEndOfSource() throws BadArchive {
+      if (!planned.end().mayBe(new LogPoint(planned.end().op(), sourceHash))) {
+        throw new BadArchive(
+            "history %s holds two logs of group %d; restore a time before they part, with --at and --afresh"
+                .formatted(planned.source().history(), number));
       }
-      install.commit(checkpoint.checkpoint());
     }
 
     void finish() throws IOException {
@@ -463,7 +500,7 @@ public final class StoreBuilder {
 
     private void apply(List<Entry> entries) {
       for (List<Entry> left = entries; !left.isEmpty(); ) {
-        Engine.Applied applied = Engine.apply(store.rows(number), left, WRITE_BYTES);
+        Engine.Applied applied = Engine.apply(store.rows(number), left, FollowedGroups.WRITE_BYTES);
         long op = left.getFirst().op() - 1 + applied.count();
         store.write(number, new Checkpoint(op, highestView, founders), applied.changes());
         left = left.subList(applied.count(), left.size());

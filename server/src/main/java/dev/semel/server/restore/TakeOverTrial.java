@@ -2,23 +2,40 @@ package dev.semel.server.restore;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
-import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.StandbyNote;
+import dev.semel.backup.layout.StandbyNote.Position;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.read.IoTasks;
+import dev.semel.backup.read.LogPoint;
 import dev.semel.rows.Rows;
+import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Tries a take-over's plan for all nodes, while the old cluster is still unharmed. */
+/**
+ * Tries a take-over's plan for all nodes, while the old cluster is still unharmed.
+ *
+ * @param notes where a standby has noted its groups, whose checkpoints are then not read; or null
+ *     unless the nodes are restored from that standby
+ */
 public record TakeOverTrial(
-    Archive archive, int node, EmptyStores stores, Executor workers, Executor readers)
+    Archive archive,
+    @Nullable Archive notes,
+    int node,
+    EmptyStores stores,
+    Executor workers,
+    Executor readers)
     implements Planner.Trial {
   /** Work on a store that is thrown away afterwards. */
   public interface StoreWork<T> {
@@ -60,44 +77,116 @@ public record TakeOverTrial(
    * that the plan lacks.
    */
   private boolean mayLackEntries(RestorePlan plan, Rows empty) throws IOException {
-    List<HeardOps> heard = plan.groups().stream().map(_ -> new HeardOps(empty)).toList();
     // An incomplete archive may lack messages, and its entries may be too old to scan.
     boolean isChecked = plan.groups().stream().anyMatch(RestorePlan.Group::complete);
+    List<Reading> all = new ArrayList<>();
     for (String name :
         plan.groups().stream().map(it -> it.source().history()).distinct().toList()) {
-      List<CompletableFuture<?>> parts = new ArrayList<>();
-      long[] after = new long[plan.groups().size()];
-      long[] hashes = new long[after.length];
-      long[] through = new long[after.length];
-      for (int number = 0; number < after.length; number++) {
+      Map<Integer, ArchivedCheckpoint> checkpoints = new TreeMap<>();
+      for (int number = 0; number < plan.groups().size(); number++) {
         RestorePlan.Group group = plan.groups().get(number);
         if (group.source().history().equals(name)) {
-          CheckpointShelf shelf = archive.history(name).checkpoints(number);
-          ArchivedCheckpoint checkpoint = shelf.series().get(group.checkpoint());
-          HeardOps its = heard.get(number);
-          parts.add(
-              IoTasks.start(
-                  () -> {
-                    shelf.read(checkpoint, its::addPart);
-                    return its;
-                  },
-                  workers));
-          after[number] = checkpoint.op();
-          hashes[number] = checkpoint.checkpoint().hash();
-          through[number] = group.source().endOp();
+          checkpoints.put(
+              number, archive.history(name).checkpoints(number).series().get(group.checkpoint()));
         }
       }
-      IoTasks.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
-      EntryBatches scans =
-          new EntryBatches(workers, (group, entries) -> heard.get(group).addEntries(entries));
-      long[] reached =
-          new HistoryReader(archive.history(name))
-              .replayAvailable(after, hashes, through, readers, isChecked ? scans::add : _ -> {});
-      scans.flush();
-      if (Arrays.compare(reached, through) < 0) {
+      List<Reading> noted =
+          readToEnd(plan, name, notedIn(name, plan, checkpoints, empty), isChecked);
+      noted.forEach(it -> checkpoints.remove(it.group));
+      List<Reading> others = new ArrayList<>();
+      checkpoints.forEach(
+          (group, it) ->
+              others.add(new Reading(group, LogPoint.of(it.checkpoint()), new HeardOps(empty))));
+      IoTasks.forEach(
+          others,
+          it ->
+              archive
+                  .history(name)
+                  .checkpoints(it.group)
+                  .read(Objects.requireNonNull(checkpoints.get(it.group)), it.heard::addPart),
+          workers);
+      if (readToEnd(plan, name, others, isChecked).size() < others.size()) {
         return true;
       }
+      all.addAll(noted);
+      all.addAll(others);
     }
-    return isChecked && heard.stream().anyMatch(it -> it.goesBeyond(plan));
+    return isChecked && all.stream().anyMatch(it -> it.heard.goesBeyond(plan));
+  }
+
+  /** The groups that a node of the standby has brought at least as far as these checkpoints. */
+  private Collection<Reading> notedIn(
+      String history, RestorePlan plan, Map<Integer, ArchivedCheckpoint> checkpoints, Rows empty)
+      throws IOException {
+    Map<Integer, Reading> furthest = new TreeMap<>();
+    for (NodeEntry each : plan.request().nodes()) {
+      StandbyNote note = notes == null ? null : notes.standby(history).latest(each.id());
+      for (Position noted : note == null ? List.<Position>of() : note.groups()) {
+        ArchivedCheckpoint checkpoint = checkpoints.get(noted.group());
+        if (checkpoint != null
+            && noted.op() >= checkpoint.op()
+            && noted.hash() != 0
+            && plan.groups().get(noted.group()).endHash() != 0) {
+          LogPoint point = new LogPoint(noted.op(), noted.hash());
+          furthest.merge(
+              noted.group(),
+              new Reading(noted.group(), point, new HeardOps(empty, noted)),
+              (a, b) -> a.point.op() >= b.point.op() ? a : b);
+        }
+      }
+    }
+    return furthest.values();
+  }
+
+  /** Returns those whose entries lead to the plan's end. */
+  private List<Reading> readToEnd(
+      RestorePlan plan, String history, Collection<Reading> readings, boolean scans)
+      throws IOException {
+    if (readings.isEmpty()) {
+      return List.of();
+    }
+    Reading[] byGroup = new Reading[plan.groups().size()];
+    long[] after = new long[byGroup.length];
+    long[] hashes = new long[after.length];
+    long[] through = new long[after.length];
+    for (Reading each : readings) {
+      byGroup[each.group] = each;
+      after[each.group] = each.point.op();
+      hashes[each.group] = each.point.hash();
+      through[each.group] = plan.groups().get(each.group).source().endOp();
+    }
+    EntryBatches batches =
+        new EntryBatches(workers, (group, entries) -> byGroup[group].heard.addEntries(entries));
+    var _ =
+        new HistoryReader(archive.history(history))
+            .replayAvailable(
+                after,
+                hashes,
+                through,
+                readers,
+                run -> {
+                  Entry last = run.entries().getLast();
+                  byGroup[run.group()].point = new LogPoint(last.op(), last.hash());
+                  if (scans) {
+                    batches.add(run);
+                  }
+                });
+    batches.flush();
+    return readings.stream()
+        .filter(it -> it.point.mayBe(plan.groups().get(it.group).end()))
+        .toList();
+  }
+
+  /** How far one group's log has been read, and what it has heard by then. */
+  private static final class Reading {
+    final int group;
+    final HeardOps heard;
+    LogPoint point;
+
+    Reading(int group, LogPoint point, HeardOps heard) {
+      this.group = group;
+      this.point = point;
+      this.heard = heard;
+    }
   }
 }

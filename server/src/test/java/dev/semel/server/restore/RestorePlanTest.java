@@ -33,7 +33,7 @@ class RestorePlanTest {
 
   private static RestorePlan.Group endingAt(long op, boolean complete) {
     return new RestorePlan.Group(
-        new RestorePlan.Log("old", op), 1, op, null, List.of(), List.of(), complete, null);
+        new RestorePlan.Log("old", op), 0, 1, op, null, List.of(), List.of(), complete, null);
   }
 
   private static RestorePlan planOf(RestorePlan.Group... groups) {

@@ -61,6 +61,7 @@ import dev.semel.simulator.purge.PurgeRun;
 import dev.semel.simulator.restore.Disasters;
 import dev.semel.simulator.restore.OnceRun;
 import dev.semel.simulator.restore.RestoreRun;
+import dev.semel.simulator.restore.Standby;
 import dev.semel.simulator.scale.HealingRun;
 import dev.semel.simulator.scale.IdleRun;
 import dev.semel.simulator.scale.RegionsRun;
@@ -201,6 +202,7 @@ public final class Simulation {
             .withListingsThatMayLag();
     ArchivedHistory archived = cluster.archiveTo(archive);
     history.add(new ArchiveRestores(world, logs, archived));
+    history.add(new Standby(world, archive, cluster, () -> Cluster.FIRST_HISTORY));
     history.add(new NoFalseLoss(world, archived));
     if (archive.effectsWait()) {
       history.add(new ArchivedFirst(logs, group -> new HistoryReader(archived).end(group)));
@@ -210,10 +212,11 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
-   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Every eighth has a
-   * {@link OnceRun}, and as many a run with ample limits. Another sixteenth has one of the runs of
-   * the package {@code scale}. Three in 32 also have a run whose handlers are in a {@link
-   * FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
+   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}, half of which are run
+   * again with a {@link Standby}. Every eighth has a {@link OnceRun}, and as many a run with ample
+   * limits. Another sixteenth has one of the runs of the package {@code scale}. Three in 32 also
+   * have a run whose handlers are in a {@link FakeWorker}. The trace, if there is one, gets a line
+   * for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -236,7 +239,11 @@ public final class Simulation {
         World purges = new World(seed, trace);
         new PurgeRun(purges).play();
         world.absorb(purges.digest());
-
+        if (seed % 32 == 10) {
+          World followed = new World(seed, trace);
+          new PurgeRun(followed).withStandby().play();
+          world.coverage().addAll(followed.coverage());
+        }
       } else if (seed % 32 == 14) {
         RestoreRun.ofMessages(restores, app -> new FakeWorker(restores, app)).play();
         world.absorb(restores.digest());

@@ -12,7 +12,9 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.purge.EpochApp.KeyState;
+import dev.semel.simulator.restore.Standby;
 import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
@@ -64,6 +66,14 @@ public final class PurgeRun {
                     services.configure(shape.destinations()),
                     shape.limits().withIdempotencyRetention(Duration.ofHours(1))),
             services);
+  }
+
+  /** Gives the cluster an archive, which a standby follows. */
+  public PurgeRun withStandby() {
+    FakeArchive archive = new FakeArchive(world, true, Duration.ofSeconds(prng.oneOf(4, 3600)));
+    var _ = cluster.archiveTo(archive);
+    history.add(new Standby(world, archive, cluster, () -> Cluster.FIRST_HISTORY));
+    return this;
   }
 
   public void play() {

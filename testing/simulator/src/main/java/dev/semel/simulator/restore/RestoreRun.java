@@ -68,6 +68,7 @@ public final class RestoreRun {
   private final FakeServices services;
   private final Mishaps mishaps;
   private final RestoreTool tool;
+  private final Standby standby;
   private final AcrossHistories checker = new AcrossHistories(losses);
   private final List<Order> orders = new ArrayList<>();
   private final boolean messages;
@@ -141,6 +142,10 @@ public final class RestoreRun {
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     cluster.archiveTo(archive);
     history.add(forks);
+    standby = new Standby(world, archive, cluster, () -> histories().getLast());
+    history.add(standby);
+    history.add(
+        new BorrowedParts(world, archive.direct(), () -> histories().getLast(), shape.groups()));
     if (!archive.effectsWait()) {
       losses.openGate();
     }
@@ -484,6 +489,7 @@ public final class RestoreRun {
 
   private void goOnWith(RestoreTool.Restored restored, Releases.Manner manner) throws IOException {
     RestorePlan plan = restored.plan();
+    standby.compare(plan);
     RestoreOptions options = RestoreOptions.of(plan.request());
     isIntact &= options.trust() == Trust.AS_FOUND;
     if (isIntact && plan.whyIncomplete() != null) {

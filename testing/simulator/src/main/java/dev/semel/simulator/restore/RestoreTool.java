@@ -45,7 +45,7 @@ record RestoreTool(World world, FakeArchive storage, ClusterShape shape)
     long seals = seals();
     List<Finding> findings = new ArrayList<>();
     try {
-      Planner.Trial trial = new TakeOverTrial(archive, 1, this, Runnable::run, Runnable::run);
+      Planner.Trial trial = new TakeOverTrial(archive, null, 1, this, Runnable::run, Runnable::run);
       RestorePlan first = planner.planFor(1, true, this::nowMillis, world.prng(), trial);
       Cluster next = machines.apply(first.map());
       for (int node = 1; node <= shape.nodes(); node++) {

@@ -1,0 +1,293 @@
+package dev.semel.server.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HistoryManifest.Description;
+import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.StreamSegment;
+import dev.semel.backup.layout.StreamWriter;
+import dev.semel.backup.store.ArchiveKey;
+import dev.semel.backup.store.MemoryStore;
+import dev.semel.backup.store.ObjectStore;
+import dev.semel.backup.store.Vault;
+import dev.semel.engine.Engine;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupField;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.message.Contact;
+import dev.semel.format.message.Epochs.Epoch;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import dev.semel.server.data.DataFolder;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.restore.RestoreRequest.Trust;
+import dev.semel.storage.Folders;
+import dev.semel.storage.StateStore;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.rocks.StoreFolder;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A standby of a history with two groups, whose entries each test chooses. */
+class FollowerTest {
+  private static final String HISTORY = "0000000000aa";
+  private static final long START = Instant.parse("2026-01-08T00:00:00Z").toEpochMilli();
+  private static final List<NodeEntry> NODES =
+      List.of(
+          new NodeEntry(1, new Address("a", 1), new Address("a", 2), "", NodeEntry.State.ACTIVE));
+  private static final Members MEMBERS =
+      ClusterMap.found(NODES, 1, Map.of(1, "0000000000000001")).firstMembers().getFirst();
+
+  private final MemoryStore objects = new MemoryStore();
+  private final List<String> read = new CopyOnWriteArrayList<>();
+  private final Archive archive = new Archive(new Vault(watched(), new ArchiveKey("k".repeat(32))));
+  private final ArchivedHistory history = archive.history(HISTORY);
+  private StoreFolder old;
+  private StreamWriter stream;
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void found() throws Exception {
+    old = StoreFolder.open(folder.resolve("old"), BlockStore.Settings.DEFAULT, false);
+    archive.create(new SplittableRandom(1));
+    stream = new StreamWriter(history, 1);
+    history.publish(new Description(archive.placeAt("here"), 2, Map.of(), Map.of(), Map.of()), 0);
+    for (int group = 0; group < 2; group++) {
+      archive(group, decide(group, 0));
+      checkpoint(group);
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    old.close();
+  }
+
+  @Test
+  void aTakeOverReadsNoCheckpointAndOnlyTheEntriesThatTheStandbyLacks() throws Exception {
+    for (int second = 1; second <= 200; second++) {
+      archive(second % 2, decide(second % 2, second));
+    }
+    assertThat(follow(1).behind()).isEmpty();
+    archive(1, decide(1, 201));
+    read.clear();
+
+    FolderRestore.Result result = takeOver(null, Trust.AS_FOUND);
+
+    assertThat(result.keptGroups()).isEqualTo(2);
+    assertThat(result.lastEntryMillis()).isEqualTo(START + 201_000);
+    assertThat(read).noneMatch(name -> name.contains("/parts/"));
+    assertThat(read.stream().filter(name -> name.contains("/streams/")).distinct())
+        .hasSizeLessThan(20);
+  }
+
+  @Test
+  void aGapHoldsOnlyItsGroupAndOnlyUntilTheNextCheckpoint() throws Exception {
+    follow(1);
+    var _ = decide(1, 10);
+    archive(1, decide(1, 20));
+    archive(0, decide(0, 20));
+    Follower.Round round = follow(4);
+    assertThat(round.behind()).containsOnlyKeys(1);
+    assertThat(round.note().currentMillis()).isZero();
+
+    checkpoint(1);
+    assertThat(follow(3).behind()).isEmpty();
+    assertThat(takeOver(null, Trust.AS_FOUND).keptGroups()).isEqualTo(2);
+  }
+
+  @Test
+  void aGroupThatHasFollowedALostLogOfTheSameLengthIsBuiltAfresh() throws Exception {
+    Entry lost = entry(1, 99, _ -> {});
+    Runnable putBack = snapshot();
+    archive(1, lost);
+    follow(1);
+    putBack.run();
+    stream = new StreamWriter(history, 1);
+    archive(1, decide(1, 10));
+
+    FolderRestore.Result result = takeOver(null, Trust.AS_FOUND);
+
+    assertThat(result.keptGroups()).isOne();
+    assertThat(result.lastEntryMillis()).isEqualTo(START + 10_000);
+  }
+
+  @Test
+  void aStandbyThatHasMoreThanTheArchiveStopsTheTakeOverAndStaysWhole() throws Exception {
+    Runnable putBack = snapshot();
+    archive(1, decide(1, 10));
+    follow(1);
+    putBack.run();
+
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND))
+        .hasMessageContainingAll("lost entry 2 of group 1", "--incomplete");
+    assertThat(history.isSealed()).isFalse();
+    FolderRestore.Result result = takeOver(null, Trust.INCOMPLETE);
+    assertThat(result.keptGroups()).isOne();
+    assertThat(result.lastEntryMillis()).isEqualTo(START);
+  }
+
+  @Test
+  void theNotesShowALostMessageBeforeTheSeal() throws Exception {
+    byte[] heard = new Contact(2, false, new Epoch(0, 0), false, 0).encode();
+    archive(
+        0,
+        store(
+            0,
+            entry(
+                0,
+                10,
+                entry -> {
+                  entry.groupField(GroupField.USES_MESSAGES, new byte[] {1});
+                  entry.put(Contact.rowKey(1), heard, Row.PERMANENT, Row.PERMANENT);
+                })));
+    follow(1);
+
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND)).hasMessageContaining("has heard");
+    assertThat(history.isSealed()).isFalse();
+    assertThat(takeOver(null, Trust.INCOMPLETE).keptGroups()).isEqualTo(2);
+  }
+
+  @Test
+  void anEarlierTimeKeepsNothingOfTheStandby() throws Exception {
+    archive(1, decide(1, 10));
+    archive(1, decide(1, 20));
+    follow(1);
+
+    FolderRestore.Result result = takeOver(START + 15_000, Trust.AS_FOUND);
+
+    assertThat(result.keptGroups()).isZero();
+    assertThat(result.lastEntryMillis()).isEqualTo(START + 10_000);
+  }
+
+  @Test
+  void aDamagedStandbyCostsOnlyTime() throws Exception {
+    archive(1, decide(1, 10));
+    follow(1);
+    Files.delete(folder.resolve("standby/current/store/permanent/CURRENT"));
+
+    FolderRestore.Result result = takeOver(null, Trust.AS_FOUND);
+
+    assertThat(result.keptGroups()).isZero();
+    assertThat(result.lastEntryMillis()).isEqualTo(START + 10_000);
+  }
+
+  @Test
+  void aCheckpointThatArrivesAfterTheSealIsNotFollowed() throws Exception {
+    history.seal();
+    var _ = decide(1, 10);
+    checkpoint(1);
+
+    assertThat(follow(1).note().groups()).isEmpty();
+  }
+
+  /** Runs so many rounds in one process, and returns the last. */
+  private Follower.Round follow(int rounds) throws Exception {
+    try (DataFolder data = DataFolder.open(folder.resolve("standby"))) {
+      Folders.replace(data.unfinishedRestore(), new byte[0]);
+      data.setFollowedHistory(HISTORY);
+      try (StoreFolder store = StoreFolder.open(data.store(), BlockStore.Settings.DEFAULT, false)) {
+        Follower follower =
+            new Follower(history, List.of(0, 1), store.store(), Runnable::run, Runnable::run);
+        for (int round = 1; round < rounds; round++) {
+          var _ = follower.follow(START);
+        }
+        Follower.Round last = follower.follow(START);
+        archive.standby(HISTORY).put(1, last.note());
+        return last;
+      }
+    }
+  }
+
+  private FolderRestore.Result takeOver(@Nullable Long atMillis, Trust trust) throws IOException {
+    RestoreRequest request = new RestoreRequest(NODES, true, null, atMillis, trust, true, 60, null);
+    Planner planner = new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of());
+    return new FolderRestore(archive, planner, 1, _ -> {}).run(folder.resolve("standby"), false);
+  }
+
+  private Runnable snapshot() {
+    Map<String, byte[]> then = Map.copyOf(objects.objects());
+    return () -> {
+      objects.objects().clear();
+      objects.objects().putAll(then);
+    };
+  }
+
+  private Entry decide(int group, int second) {
+    return store(group, entry(group, second, _ -> {}));
+  }
+
+  private Entry entry(int group, int second, Consumer<EntryWriter> steps) {
+    GroupMetadata before = GroupMetadata.read(old.store().rows(group));
+    EntryWriter writer = new EntryWriter(before, new RowHash(1, 2));
+    writer.featureLevel(FeatureLevel.HIGHEST);
+    steps.accept(writer);
+    byte[] body = writer.seal(START + 1000L * second, START, 0);
+    return new Entry(before.op() + 1, 0, 0, Entry.Kind.DECISIONS, body)
+        .chainedTo(checkpointOf(group).hash());
+  }
+
+  private Entry store(int group, Entry entry) {
+    old.store()
+        .write(
+            group,
+            checkpointOf(group).after(List.of(entry)),
+            Engine.apply(old.store().rows(group), List.of(entry), 1 << 20).changes());
+    return entry;
+  }
+
+  private Checkpoint checkpointOf(int group) {
+    return old.store().checkpoints().getOrDefault(group, new Checkpoint(0, 0, MEMBERS));
+  }
+
+  private void archive(int group, Entry entry) throws IOException {
+    stream.append(
+        START,
+        List.of(new StreamSegment.Run(group, List.of(entry))),
+        List.of(new Mark(group, entry.op(), entry.op(), entry.op(), entry.hash(), 1)));
+  }
+
+  private void checkpoint(int group) throws IOException {
+    old.store().flush();
+    try (StateStore.Snapshot snapshot =
+        old.store().openSnapshot(group, StateStore.noInventory(), false)) {
+      history.checkpoints(group).upload(snapshot, START, 1);
+    }
+  }
+
+  private ObjectStore watched() {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("get")) {
+                read.add((String) arguments[0]);
+              }
+              return method.invoke(objects, arguments);
+            });
+  }
+}
