@@ -2,7 +2,7 @@
 
 Status: in force.
 
-The rules are in the module `calls`. **The outbox does not use them yet.** The last two sections say where the two differ, and how to switch.
+The rules are in the module `calls`, and the outbox asks them through `outbox/fate`. The last sections say how it was switched, and what that changed.
 
 ## The problem
 
@@ -29,7 +29,7 @@ Two things in that sketch were wrong. A third party's attempt has two steps, `MA
 | No mark: unsent, repeating, or any fenced call | `Plain` |
 | `MARKED`, `SENDING`, or in doubt | `Marked`, with `rejected` if it is waiting and its doubt is `REJECTED` |
 | Waiting with a held refusal | `Marked`, with that refusal |
-| `Unknown`, `Answered` | The same. `Park.code()` is for a tagged field, which the switch adds. |
+| `Unknown`, `Answered` | The same. An unknown call's text is its reason's code, which a detail may follow. A tagged field was planned, but the text had two codes already. |
 
 A doubt's cause is not stored. A loaded mark reads as `UNANSWERED`, since no rule for third parties tells the others from that.
 
@@ -39,12 +39,12 @@ A doubt's cause is not stored. A loaded mark reads as `UNANSWERED`, since no rul
 
 | Troubles | May need of an operator | Fenced | Keyed | At most once |
 |---|---|---:|---:|---:|
-| All | A decision | 89,432 | 1,644,674 | 97,918 |
+| All | A decision | 97,384 | 1,685,366 | 102,372 |
 | Everyday ones: 429s, refusals, cancellations, deadlines, spills, bad clocks, a new address, hand-overs between attempts | Nothing | 280 | 1,366 | 954 |
 | Those, and power cuts between attempts | A release | 764 | 6,343 | 1,074 |
 | Losses and fail-overs; for a key, while it is young and replays are marked | Nothing | 1,218 | 378 | |
 
-That is 1,844,401 states, in 15 to 21 s on a busy machine. In each, the service has decided the call at most once, a logged outcome is true, and `mayHaveActed` is false only if the call has not succeeded. No call starts after its terms have ended, unless one may have acted. The ordinary moves form no cycle and stop only at an outcome, so every state ends in every order, with an operator who acts only when asked.
+That is 1,897,499 states, in 15 to 21 s on a busy machine. In each, the service has decided the call at most once, a logged outcome is true, and `mayHaveActed` is false only if the call has not succeeded. No call starts after its terms have ended, unless one may have acted. The ordinary moves form no cycle and stop only at an outcome, so every state ends in every order, with an operator who acts only when asked.
 
 **What failed.** The first model had a committed row and an uncommitted one, and carried a snapshot for a later rollback. A keyed call had 1.3 million states with no rollback, and one rollback did not finish in three minutes. Two changes cured that:
 
@@ -53,7 +53,7 @@ That is 1,844,401 states, in 15 to 21 s on a busy machine. In each, the service 
 
 **What it leaves out.** Two calls that meet. A restore's ledger, a return to an abandoned history, and a rollback inside a history that is itself lost. A receiver that loses its store. A second change of address. The group's clock. A gateway that forges a reply, another action's `duplicate` after a doubt, and an operator who errs. The destination's holds, which only delay.
 
-**It can fail.** `PlantedMistakesTest` wraps the rules in 33 mistakes. Each must break the promise that it names, in a scenario that the true rules pass. The longest run has 14 moves.
+**It can fail.** `PlantedMistakesTest` wraps the rules in 34 mistakes. Each must break the promise that it names, in a scenario that the true rules pass. The longest run has 14 moves.
 
 We also changed 22 conditions in the source, one at a time. The exploration caught 10, and a unit test one. The other 11 guard against what the model leaves out, or spare a wait or a call, so `CallRulesTest` now has a case for each.
 
@@ -63,66 +63,59 @@ We also changed 22 conditions in the source, one at a time. The exploration caug
 |---|---|---|
 | [A lost history's key was trusted at a new address](../../bugs/effects/lost-call-is-repeated-at-a-new-account.md) | Writing `Protection`. The exploration shows it in 3 moves. | Both |
 | [An operator could give a call up while a lost history's attempt ran](../../bugs/effects/held-call-is-given-up-while-a-lost-one-runs.md) | Writing the one predicate; 3 moves | Both |
-| After disks were put back, an address changed and the log was restored, only the second lost history's address counted | The exploration, in the first draft of these rules | The rules. See difference 7. |
+| After disks were put back, an address changed and the log was restored, only the second lost history's address counted | The exploration, in the first draft of these rules | Both, by the switch |
 
-## Where the outbox and the rules differ
+## The switch
 
-A throwaway build ran the rules beside the outbox, in the engine's tests and 400 seeds: 8.3 million comparisons. The rules threw in none. The counts are from that run.
+The rules were older than several mends of the outbox, so they were brought up to date first:
 
-| | The outbox | The rules | Seen |
-|---|---|---|---:|
-| 1 | A fenced call with no terms stays in doubt when its receiver lacks it | It is unsent, so a purge can withdraw it | 48,892 |
-| 2 | Finds a lapsed or moved key, or unsure clocks, once the call has its turn, its mark or its connection | Say so at once | About 1,700 |
-| 3 | Logs a cancellation in the call's row before it withdraws it | Withdraw as soon as the terms have ended | About 190 |
-| 4 | Once one key is too old after a restart, every keyed call waits. It knows that by comparing the hold's text. | Each goes by its own age | 6 |
-| 5 | An inherited repeat that has not been sent can be resolved at once | It waits for earlier calls, like all that may have acted | 3 |
-| 6 | Below level 12 a refusal after a restart is unknown | Always hold it | 1 |
-| 7 | A restore's mark ignores an unreleased restart's address. The release that a restore needs answers for that restart too. | The call becomes unknown | Not compared |
-| 8 | A restart whose last entry had no time counts as recent | It counts as long ago | 0 |
-| 9 | Reports a marked call as "may have acted" | It has not, until it is sent | Not compared |
-| 10 | An unknown effect's reason quotes the status and the address | A code. The caller adds those to the text. | Not compared |
-
-Another 99 differences are put down to the comparison. It could not see a first `closed` (41), or an excused sequence (3), which showed that the rules lacked `RECEIVER_LOST`. Two were `InheritedMarks.updateKey`, by their kind. In 53 the outbox refused to resolve a call that it showed as in flight and the comparison took for waiting, probably one whose answer was not logged yet. Those were not traced.
-
-## The comparison, and then the switch
-
-**1. Compare.** Derive a `CallState` from an `OpenEffect` at each decision, and keep none. Then one difference cannot spread. Check that `next` gives the old decision, and that `after` gives the old result. First make the outbox behave as the rules do in differences 1, 4, 5, 7 and 8, one commit for each. Allow 2, 3 and 6 by name, and fail on any other, in the engine's tests and 20,000 seeds.
-
-| Input | From |
+| Mend | In the rules |
 |---|---|
-| Phase | `Stage`: `MARKING` with a mark is `MARKED`; `IN_FLIGHT` is `SENDING`; `CHECKING` is `UNASKED`, or `UNASKED_ID` if `timesUncertain` is above 0; `HANDLING` is `Answered`; the rest wait |
-| Doubt | `OpenEffect.doubt`. While `CHECKING` it is `RESTORE` if `RestoreDoubts.covers`, else `EARLIER_VIEW`. `FencedProtocol.saidClosed` gives `SAID_CLOSED`. |
-| `Restarted` | `RestartCheck.isUnreleased`, fenced calls too, unless `wasRepeatedInThisView`. Its time is `FullRestart.sinceMillis`. Its address is the present one, or any other if `mayHaveGoneElsewhere`. |
-| Terms | `CallTerms.of`, or `CANCELLED` if `Cancellations.covers` |
-| Protection | `FENCE`; a key if `Destination.honoursKey`; else none. The address is `keyScope`. The lifetime is the declared one, but the record's for a restart, and for a mark that has none. |
-| Time | `AgreedTime`, with the greatest number for an unknown latest; `GroupClock.elapsedSince` the mark |
+| No repeat under a chosen key, or under a dropped call's `once` key | `KEY_SHARED`, with an objection to `Repeat`. The model's provider can now hold another call's answer, and a planted mistake shows that. |
+| An outcome ends a held refusal | They had that already, since an answered call has no mark. That bug could not have been written with them. |
+| A former primary's calls stop with its view | Nothing. It is a part of `isQuiet`, which the outbox supplies. |
 
-| Old code | Rule |
-|---|---|
-| `Withdrawals.stops`, `isDue`, `isUndone`, `tryWithdraw`; `OpenEffect.isCertainlyUndone`, `awaitsWithdrawal`, `isBeingRepeated`, `isRecalled` | The terms in `atItsTurn`: `WITHDRAW`, `RECALLED`, `RELEASE`, `CLOCKS` |
-| `RestartCheck.holds`, `holdsWithdrawal`, `isKeyRemembered`, `believesRefusal`; `OpenEffect.onKeyUnusable` | `afterRestart`, and `BELIEVE` |
-| `ThirdPartyProtocol.hazard`, `keyMillisLeft`, `keyEndMillis`, `isInScope`; the at-most-once cases of `doubt` and `EffectLoader.inherit` | `inDoubt` and `keyOf` |
-| `Scheduler.mayStart` in `Dispatcher.startNext`, and again in `send` | `next` while `WAITING`, and while `MARKED` |
-| `ThirdPartyProtocol.mark`, `RestartCheck.backdate`, `Marked.reopened` | `Marking` |
-| `Dispatcher.liftUnusedMarks`, `callOff` | `NOTHING_DONE` while `MARKED` |
-| `judgeRefusal`, `beWary`; `judgeDuplicate` | `Refused`, with `Reading.replay` or `hasRun` as its evidence; `Duplicate` |
-| The rest of `ThirdPartyProtocol.judge` | `DONE` is `Verdict`. `RETRY`, `Unsent` and a failure that was not taken are `NOTHING_DONE`. `DOUBT` is `TURNED_AWAY` or `NO_ANSWER`, as is a refusal that `AddressState.believes` rejects. `UNKNOWN` is `NO_VERDICT`. |
-| `FencedProtocol.judge` | `Accepted` is `Verdict`, and `Closed` is `ID_CLOSED`. `Reserved`, `Unsent`, a dry run and a failure that was not taken are `NOTHING_DONE`. All else is `NO_ANSWER`. |
-| `TakeOver.sort`, `Withdrawals.onUntaken` | `Verdict`, `IN_PROGRESS`, and `NOT_TAKEN`, or `NOT_FOUND` through `reservedThrough` |
-| `Sequences.excused`, in `Withdrawals.isUndone` | `RECEIVER_LOST` |
-| `Doubt.ofStored`, `StoredEffects.noteUndone`, `EffectLoader.inherit` | `CallState.of`, and `INHERITED` |
-| `InheritedMarks.markIfRestored`; `makeUnknownIfUncertain`, and the question after a fenced `repeat` | `Restored`; `IdInDoubt`, which a third party's call gets only until it is repeated |
-| `ProgressLog.afterAttempts` | `CallState.progress` |
-| `EffectReports.unseenCall`; the stages in `OperatorControls.objection` | `objection`. `UnansweredCalls` and `FormerPrimaries` give `isQuiet`. |
-| `EffectReports.describe`, `mayFollowAction`, `maybeSentUnlogged` | `mayHaveActed`, or a rollback's hold |
+They had also forgotten too much of a call that has ended. An operator may give up a call in doubt, and the outcome must still say that it may have acted. An unknown call whose attempts were all turned away may be given up without naming its state. So both keep a doubt.
 
-**2. Switch,** in commits that change no behaviour:
+**The comparison ran the other way round from the plan.** The plan was to derive a state from the old fields at each decision. That checks the rules, but not the code that feeds them, which is where a switch goes wrong. So the outbox was switched first, on a branch. A copy of the old rules then ran beside it with fields of its own, fed the same rows and replies. [The patch](call-rules-comparison.patch) applies to `f37fb22b`.
 
-1. Give `OpenEffect` one `CallState` in place of `doubt`, `heldRefusal`, `firstRefusalMillis` and `repeatedInThisView`. Make the judges produce events.
-2. Put the loader's events in one class, `LostHistories`. Tell a call of a release when its turn comes, so that a release visits nothing.
-3. Let `Scheduler` and `Dispatcher` act on `next`. Delete `RestartCheck`, `InheritedMarks`, `Doubt`, the verdicts of `CallProtocol`, and the predicates above.
-4. Store `Park.code()` in a tagged field, and carry the planted mistakes over.
+It compared each step, verdict, mark, logged row, loaded row, report and objection: 2.6 million in 1,500 seeds, and 10.8 million in the engine's tests. No seed failed.
 
-**What stays outside the rules.** The holds: none but a pause lets the caller withdraw or believe. Logging `Hold.RESTART` when a call waits for `RELEASE`. `CallStop` and `CallDeadline`, as the last checks before the first byte. `InheritedMarks.updateKey`, and making a former chosen key unknown, both of which change the row before it is loaded. The breaker, the alarms and all pacing. The states and counts that an operator names.
+| What differed | Times in the seeds | Kept |
+|---|---:|---|
+| A fenced call with no terms is unsent once its receiver lacks it | 7,294 in the first 300 | **The old rule,** which is stricter. An operator's test names its state as `in-doubt`. Only a spill no longer puts such a call in doubt. |
+| An unknown call of a timer did not wait for a lost history's attempt | 1 | **The old rule.** This was [a bug of the switch](../../bugs/effects/unknown-call-forgets-its-restart.md), which no checker saw. |
+| A repeat, or a call that a restart holds, is not resolved while earlier calls may run | 12 | The new, which is stricter |
+| A restored call is unknown if two lost histories had two addresses | 23 | The same |
+| A restart whose last entry had no time counts as long ago | 12 | The same |
+| A key ends a millisecond sooner | 8 | The same |
+| "May have acted" is shown for a released refusal until it is believed, and for a call that its receiver may have lost | 73 | The same |
+| It is no longer shown after a service's own final refusal, or for an unsent call that is given up | 1,022 | The new. The exploration shows that it is true. |
 
-**A fresh call's slot** stands for `UNSENT`, for that state after `Marking`, or for either after `SENT`. The calls of one entry share a mark, so one `next` checks it for all of them. At any event but a `Verdict`, and when a cancellation covers it, replay those one or two events from `UNSENT` and go on with the result. A call that has terms, or that a restart or a restore covers, never gets a slot.
+Nine more comparisons in the first 300 seeds and 24 in the rest met a first mark that is stale at once, which both then lift. Another 65 were the comparison looking at a row before the loader had logged it.
+
+**The 53 refusals to resolve that an earlier comparison left untraced** have two causes. Of 2,382 such refusals, 419 met an answer that was not logged yet, to which the rules object as `ANSWERED`; that comparison had taken its phase for waiting. Another 43 met a fenced call between its reservation and its second half. The rules would allow that order, since nothing has acted. The outbox still refuses it, because the call holds a permit. The other 1,920 were marked or in flight.
+
+### Where the outbox takes a step later than the rules allow
+
+- **A step that depends on this node's settings waits for the call's turn:** no key, a moved key, a lapsed key. A node that lacks the destination has no address for it, and would otherwise make all of its keyed calls in doubt unknown. A paused destination takes none either, so an operator can still put a wrong setting back.
+- **A withdrawal waits until the call's row says that it is cancelled,** since a purge's erasure goes by that.
+- **No hold but a pause** lets it withdraw or believe.
+
+Each key of a restart now goes by its own age. One reader of a sentence is left: releases before level 12 said in a hold's words that keys were too old, and data below level 8 has no other trace of that.
+
+`LostHistories` tells a call of a release, a new address or a receiver's loss when the call is next looked at, so none of those visits any call.
+
+### What it gained, and what it costs
+
+| For one call | Before | Aim | Now |
+|---|---:|---:|---:|
+| Mutable fields of `OpenEffect` | 24 | 10 | 19, of which one is its fate |
+| Classes that can change its fate | 17 | 1 | 1. Eleven report events to it. |
+| Predicates for "it may have acted" | 10 | 1 | 2: `mayHaveActed`, and `isInDoubt` for the part that terms cannot stop |
+| Classes that can make it unknown | 11 | 1 | 1, and a restore, which emits calls as unknown |
+| Lines of product code | | 600 fewer | 78 more, beside the 800 of the rules |
+
+The wrong guess was the lines. The old code was dense, and reading replies as events takes as many lines as judging them did.
+
+PRICE

@@ -1,6 +1,6 @@
 # One test before a call
 
-Status: in force.
+Status: partly replaced by [One owner of a call's fate](call-rules.md).
 
 **Problem.** Five places each asked their own list of questions before a call, and a fenced call had no last check. [Cancelled calls were written](../../bugs/effects/cancelled-call-is-written-later.md), and [overdue ones marked](../../bugs/effects/call-cancelled-before-it-was-emitted-acts.md).
 
