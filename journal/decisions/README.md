@@ -77,7 +77,6 @@
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
 | [One owner of a call's fate](effects/call-rules.md) | in force |
-| [One test before a call](effects/one-test-before-a-call.md) | in force |
 | [Only a fresh answer says that a time has not passed](effects/fresh-clocks.md) | in force |
 | [Sharing a declared rate in a cluster of any size](effects/sharing-a-rate.md) | in force |
 | [The backlog in its pages, and retries in the due index](effects/backlog-and-retries-on-the-index.md) | in force |
@@ -88,6 +87,7 @@
 | [Effects that became unknown for no reason](effects/needless-unknowns.md) | partly replaced |
 | [No default verdicts](effects/no-default-verdicts.md) | partly replaced |
 | [One judge of a destination](effects/one-judge.md) | partly replaced |
+| [One test before a call](effects/one-test-before-a-call.md) | partly replaced |
 | [One window in place of the controllers of rates](effects/one-window.md) | partly replaced |
 | [Stuck effects, limited services and large backlogs](effects/stuck-effects-and-limits.md) | partly replaced |
 | [What a third party's reply means](effects/replies-of-third-parties.md) | partly replaced |

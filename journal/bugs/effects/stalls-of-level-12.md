@@ -9,7 +9,7 @@ Status: open.
 | A provider that closes a new connection sooner than a round trip to a majority gets no calls | Shown |
 | One request on each HTTP/2 connection gives one call for each round trip and loop | Shown |
 | A call that waits for a round says that its deadline passed, or gives no reason | Shown |
-| A full restart during the upgrade, or a hand-over during a refused call's second attempt, leaves that refusal unknown | Shown |
+| A full restart during the upgrade leaves a refusal unknown | Shown |
 | After a restore to an earlier time, a keyed call whose `once` name was dropped cannot be repeated, even if the dropped call never left | By design of the mend |
 | With a preset, these need an operator or a rule: a payment that awaits authentication, a pending refund, a declined invoice, a change of a subscription with an unpaid invoice, and a Stripe refund's error with no code | Against mocks |
 | `resolve --refused` with no `--body` leaves the outcome pending if its handler parses the body | By reading |
@@ -18,3 +18,5 @@ Status: open.
 | Beside a fork, `semel status` can advise `attach` or `--incomplete` where a new archive or a plain restore is right | Shown |
 | A primary with a full disk can hand over to a node whose disk is full too | In the simulator |
 | While every node refuses its jars, a deployment that lacks a handler needs no `--drop` | By reading |
+
+**Closed.** A hand-over during a refused call's second attempt left that refusal unknown. It now waits for that attempt and starts none, as with a call that has no key. A refusal that was queued for its second call behind a pause took its outcome only at its turn, and now takes it at the release. `HeldRefusalsTest` has three cases for these, which failed before.

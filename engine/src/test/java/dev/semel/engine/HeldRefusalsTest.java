@@ -11,6 +11,7 @@ import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,41 @@ class HeldRefusalsTest {
     group.release();
     lone.runSeconds(120);
     assertThat(heard).containsExactly(HEARD_REFUSED);
+  }
+
+  @Test
+  void aPauseThatKeepsTheSecondCallWaitingDoesNotKeepTheOutcomeWaiting() {
+    restartWith(1);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    assertThat(pay.calls).hasSize(1);
+    lone.runSeconds(20);
+    group.release();
+    lone.runSeconds(2);
+    assertThat(heard).containsExactly(HEARD_REFUSED);
+  }
+
+  @Test
+  void aHandOverWaitsForTheSecondCall() {
+    restartWith(1);
+    pay.delayMillis = _ -> 3_000;
+    while (pay.sent.size() < 2) {
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(group.primary.finishCalls()).isFalse();
+    lone.runSeconds(4);
+    assertThat(group.primary.finishCalls()).isTrue();
+    group.newView();
+    assertThatTheReleaseEndsAllAsRefusedWithNoCall();
+  }
+
+  @Test
+  void aHandOverDoesNotStartTheSecondCall() {
+    restartWith(1);
+    for (int ticks = 0; ticks < 300; ticks++) {
+      assertThat(group.primary.finishCalls()).isTrue();
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(pay.sent).hasSize(1);
   }
 
   @Test

@@ -95,6 +95,7 @@ public final class OperatorControls {
     // Each update stops the calls until its entry may leave.
     if (!next.equals(destinationState.record())) {
       destinationState.update(next);
+      scheduler.onHoldsChanged();
     }
   }
 

@@ -278,10 +278,10 @@ public final class ReadyQueues {
     size -= old.offerEach(spill);
   }
 
-  /** Offers every retry to {@code spill}, and drops those that it takes. */
-  void spillRetries(Predicate<OpenEffect> spill) {
-    size -= retries.offerEach(spill) + newestRetries.size();
-    newestRetries.removeIf(spill);
+  /** Offers every retry to {@code take}, and drops those that it takes. */
+  void offerRetries(Predicate<OpenEffect> take) {
+    size -= retries.offerEach(take) + newestRetries.size();
+    newestRetries.removeIf(take);
     size += newestRetries.size();
   }
 }

@@ -280,6 +280,18 @@ public final class Scheduler {
     }
   }
 
+  /** After a release, a held refusal is the outcome, and waits no longer for a second call. */
+  public void onHoldsChanged() {
+    ready.offerRetries(
+        effect -> {
+          boolean isBelieved = fates.next(effect) == Action.BELIEVE;
+          if (isBelieved) {
+            backOff(effect, 0);
+          }
+          return isBelieved;
+        });
+  }
+
   /** Passes on the effects in memory that are due, as far as there is room for them. */
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
@@ -398,7 +410,7 @@ public final class Scheduler {
     }
     if (memory.isFull()) {
       // One that has waited its turn in the store keeps it, or it might never be tried.
-      ready.spillRetries(each -> !each.isReloaded() && spillToIndex(each));
+      ready.offerRetries(each -> !each.isReloaded() && spillToIndex(each));
     }
   }
 

@@ -248,6 +248,14 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
+  /**
+   * Whether a hand-over during its call would leave an effect unknown. A provider that has refused
+   * it with no mark of a replay would do so again, and that is no verdict after a doubt.
+   */
+  private static boolean needsItsAnswer(OpenEffect effect) {
+    return effect.isUnrepeatable || effect.state().heldRefusal() != null;
+  }
+
   private boolean holdsUnrepeatable(long nowNanos) {
     return nowNanos - unrepeatableHeldUntilNanos < 0;
   }
@@ -408,7 +416,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private long waitNanos(OpenEffect effect, long nowNanos) {
     if (isHeld()) {
       return 0;
-    } else if (effect.isUnrepeatable && holdsUnrepeatable(nowNanos)) {
+    } else if (needsItsAnswer(effect) && holdsUnrepeatable(nowNanos)) {
       return HOLD_NANOS;
     }
     return !isCostlyTrial(effect) || destinationState.address().isCostlyTrialDue(nowNanos)
@@ -429,7 +437,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private void send(OpenEffect effect) {
     if (fates.next(effect) != Action.SEND
         || isHeld()
-        || (effect.isUnrepeatable && holdsUnrepeatable(ports.nanos()))
+        || (needsItsAnswer(effect) && holdsUnrepeatable(ports.nanos()))
         // The trial is taken last, so that a mark which is lifted unused does not spend it.
         || (isCostlyTrial(effect) && !destinationState.address().takeCostlyTrial(ports.nanos()))) {
       giveUpAttempt(effect);
@@ -439,7 +447,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     effect.startCall();
     inFlight++;
-    unrepeatableInFlight += effect.isUnrepeatable ? 1 : 0;
+    unrepeatableInFlight += needsItsAnswer(effect) ? 1 : 0;
     counts.sent++;
     memory.addActive(effect.bytes());
     ports.sender().send(destinationState.channel(), protocol.call(effect, stopOf(effect)), this);
@@ -528,7 +536,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       effect.onCalled(sample.calledNanos());
     }
     inFlight--;
-    unrepeatableInFlight -= effect.isUnrepeatable ? 1 : 0;
+    unrepeatableInFlight -= needsItsAnswer(effect) ? 1 : 0;
     effect.onCallEnded(nowNanos);
     destinationState.stoppedCalls().onCallEnded(effect.sequence);
     memory.addActive(-effect.bytes());
