@@ -268,11 +268,12 @@ public final class Outbox {
     }
   }
 
-  /** Some of the effects with handlers that {@link #takeOutcome} is about to return. */
-  public List<AnsweredCall> nextOutcomes(int most) {
-    List<AnsweredCall> effects = new ArrayList<>();
-    for (DestinationQueue queue : busy.list()) {
-      queue.acknowledgements().addFreshTo(effects, most);
+  /** Those with handlers among so many effects that {@link #takeOutcome} is about to return. */
+  public List<AnsweredCall> nextOutcomes(int count) {
+    List<AnsweredCall> effects = new ArrayList<>(count);
+    List<DestinationQueue> some = busy.list();
+    for (int i = 0, left = count; i < some.size() && left > 0; i++) {
+      left -= some.get((turn + i) % some.size()).acknowledgements().addFreshTo(effects, left);
     }
     return effects;
   }

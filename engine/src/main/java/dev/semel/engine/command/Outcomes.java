@@ -25,8 +25,8 @@ import java.util.function.BooleanSupplier;
  * acknowledgement share one entry.
  */
 final class Outcomes {
-  /** What more outcomes than this need would not stay in the cache. */
-  private static final int MOST_READ_AHEAD = 512;
+  /** Enough for the misses to overlap, and few enough that a slice of time gets through them. */
+  private static final int READ_AHEAD = 32;
 
   private final DecisionLog log;
   private final PendingState pending;
@@ -72,13 +72,18 @@ final class Outcomes {
   void run(BooleanSupplier hasTime) {
     outbox.beforeOutcomes();
     outbox.forEachNearingOutcome(this::fetchRecords);
-    readAhead();
     turn.run(() -> runEach(hasTime), outbox::afterOutcomes);
   }
 
   private void runEach(BooleanSupplier hasTime) {
-    for (AnsweredCall outcome; log.hasRoom() && (outcome = outbox.takeOutcome()) != null; ) {
-      if (outcome.hasHandler()) {
+    for (int taken = 0; log.hasRoom(); taken++) {
+      if (taken % READ_AHEAD == 0) {
+        readAhead();
+      }
+      AnsweredCall outcome = outbox.takeOutcome();
+      if (outcome == null) {
+        break;
+      } else if (outcome.hasHandler()) {
         run(outcome, new Restarts());
       } else {
         close(outcome);
@@ -99,7 +104,7 @@ final class Outcomes {
    * about eight misses. A short loop here follows one link of every chain, so its misses overlap.
    */
   private void readAhead() {
-    List<AnsweredCall> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
+    List<AnsweredCall> effects = outbox.nextOutcomes(READ_AHEAD);
     long sum = 0;
     for (AnsweredCall effect : effects) {
       LiveChain chain = effect.chain();

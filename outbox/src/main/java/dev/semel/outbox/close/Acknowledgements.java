@@ -183,24 +183,22 @@ public final class Acknowledgements {
     requestTurn();
   }
 
-  /** Adds the new answers that have handlers to a list, until it is this long. */
-  public void addFreshTo(List<AnsweredCall> effects, int most) {
-    if (logged.isEmpty()) {
-      Iterator<OpenEffect> all = fresh.iterator();
-      for (int left = most - effects.size(); left > 0 && all.hasNext(); left--) {
-        OpenEffect effect = all.next();
-        if (effect.hasHandler) {
-          effects.add(AnsweredCall.of(effect));
-        }
-      }
-      Iterator<Slot> rest = slots.waiting().iterator();
-      for (int left = most - effects.size(); left > 0 && rest.hasNext(); left--) {
-        Slot slot = rest.next();
-        if (slot.hasHandler()) {
-          effects.add(slot);
-        }
+  /** Looks at up to so many new answers, lists those that have handlers, and returns how many. */
+  public int addFreshTo(List<AnsweredCall> effects, int most) {
+    int seen = 0;
+    for (Iterator<OpenEffect> all = fresh.iterator(); seen < most && all.hasNext(); seen++) {
+      OpenEffect effect = all.next();
+      if (effect.hasHandler) {
+        effects.add(AnsweredCall.of(effect));
       }
     }
+    for (Iterator<Slot> all = slots.waiting().iterator(); seen < most && all.hasNext(); seen++) {
+      Slot slot = all.next();
+      if (slot.hasHandler()) {
+        effects.add(slot);
+      }
+    }
+    return seen;
   }
 
   /** Shows each logged effect once, a few turns before its handler runs. */
