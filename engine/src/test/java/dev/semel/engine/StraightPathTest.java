@@ -197,6 +197,23 @@ class StraightPathTest {
   }
 
   @Test
+  void aKeyedSuccessIsLoggedByItselfOnlyAfterASecondWithNoTurn() {
+    group.ask(app.command(calls(1, 3)));
+    group.run(Duration.ofMillis(1900));
+    group.takesTurns = false;
+    group.run(Duration.ofMillis(900));
+    assertThat(group.report("pay").inFlight()).isOne();
+    assertThat(count(Event.ANSWER_LOGGED)).isZero();
+    assertThat(group.primary.unloggedAnswers()).isEqualTo(kind == DestinationKind.FENCED ? 0 : 2);
+
+    group.run(Duration.ofMillis(400));
+    assertThat(count(Event.ANSWER_LOGGED)).isEqualTo(kind == DestinationKind.FENCED ? 0 : 2);
+    group.takesTurns = true;
+    group.runSeconds(1);
+    assertThat(handled).isEqualTo(numbers(1, 3));
+  }
+
+  @Test
   void aClientThatWaitsForItsEffectsWaitsForSlots() {
     GroupRequest.Command it = app.command(calls(1, 3));
     CompletableFuture<GroupReply> reply =

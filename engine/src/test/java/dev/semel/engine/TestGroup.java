@@ -104,6 +104,9 @@ final class TestGroup {
   /** Whether a new effect waits for the next tick, as it does for its turn on a busy loop. */
   boolean callsOnlyInTicks;
 
+  /** While false, the primary gets ticks and results, and no flush. */
+  boolean takesTurns = true;
+
   private boolean ticking;
 
   boolean claimsFail;
@@ -321,7 +324,7 @@ final class TestGroup {
   /** The tasks that are ready, with a flush among them if the primary wants one. */
   List<Runnable> tasks() {
     Urgency urgency = primary.flushWanted();
-    if (urgency != null && !flushQueued) {
+    if (urgency != null && !flushQueued && takesTurns) {
       flushRequests.add(urgency);
       flushQueued = true;
       tasks.add(

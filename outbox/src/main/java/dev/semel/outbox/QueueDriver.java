@@ -44,6 +44,12 @@ final class QueueDriver {
   /** Work that has waited this long is late. A third party's answer is then logged. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * A slot's answer is a success that its service would give again, so it is logged only after this
+   * long. Logging it sooner would add work just when a loop is short of time.
+   */
+  private static final long SLOT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A take-over's answers wait beside new requests for this long, and then count as late. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -372,7 +378,7 @@ final class QueueDriver {
     if ((fence == null || recovering)
         && acknowledgements.unlogged() > 0
         && !ports.diskRoom().isShort()) {
-      if (recovering || full || slotAnswerNanos(nowNanos) >= PATIENCE_NANOS) {
+      if (recovering || full || slotAnswerNanos(nowNanos) >= SLOT_PATIENCE_NANOS) {
         slots.promoteAnswered();
       }
       acknowledgements.logAnswers(
