@@ -207,8 +207,9 @@ def main(options: list[str], folder: Path) -> int:
     writers = [(name[6:], count // orders) for name, count in used.items() if name.startswith("bytes ")]
     print(f"Bytes      {used['wr'] // orders} an order:", *(f"{k} {n}" for k, n in writers if n))
     print("Blocked   ", *(f"{where} {count}" for where, count in machine.blocked.most_common(6)))
-    print_nodes(machine.nodes, used, (end - first) * ROW_SECONDS)
-    collecting = collector_millis(folder, machine.nodes, began)
+    nodes = {process for process, role in machine.roles.items() if role == ROLES[0]}
+    print_nodes(nodes, used, (end - first) * ROW_SECONDS)
+    collecting = collector_millis(folder, nodes, began)
     print_tail(report["timeline"], range(first * ROW_SECONDS, end * ROW_SECONDS), collecting)
     print("".join(filter(SUMMARY.match, output)), end="")
     return bench.wait()
