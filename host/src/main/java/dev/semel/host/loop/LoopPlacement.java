@@ -34,6 +34,7 @@ final class LoopPlacement {
   private int loopsInUse = 1;
 
   private long calmNanos;
+  private long shortNanos;
 
   LoopPlacement(int loops, int groups) {
     this.loops = loops;
@@ -54,7 +55,7 @@ final class LoopPlacement {
       long periodNanos, long busyNanos, double withProcessor, long[] newTasks, int[] loopOf) {
     work.add((double) busyNanos / periodNanos, periodNanos);
     processorShare.add(withProcessor, periodNanos);
-    expectNewGroups(loopOf);
+    boolean tookOver = expectNewGroups(loopOf);
     double shareFading = Math.exp(-periodNanos / Placement.SHARE_MEMORY_NANOS);
     for (int group = 0; group < tasks.length; group++) {
       tasks[group] = loopOf[group] == NOT_LED ? 0 : tasks[group] * shareFading + newTasks[group];
@@ -62,23 +63,22 @@ final class LoopPlacement {
     double workATask = work.value() / Math.max(1, Arrays.stream(tasks).sum());
     findHot(workATask);
     int[] sharing = loopOf.clone();
-    double shared = work.value();
     for (int group : hot) {
       sharing[group] = NOT_LED;
-      shared -= tasks[group] * workATask;
     }
-    boolean calm =
-        loopsInUse > 1
-            && areEnough(loopsInUse - 1, shared - Placement.OVERHEAD_SHARE)
-            && new LoopPacking(loopsInUse - 1, sharing, tasks, workATask).busiestShared()
-                    * processorShare.value()
-                < Placement.BUSIEST_SHARE;
-    calmNanos = calm ? calmNanos + periodNanos : 0;
     LoopPacking packing = new LoopPacking(loopsInUse, sharing, tasks, workATask);
     int before = loopsInUse;
-    if (!areEnough(loopsInUse, shared)
-        || packing.busiestShared() * processorShare.value() > Placement.BUSIEST_SHARE) {
+    // A calm that a collection or a checkpoint interrupts still adds up.
+    boolean calm =
+        loopsInUse > 1
+            && fullness(new LoopPacking(loopsInUse - 1, sharing, tasks, workATask), loopsInUse - 1)
+                < Placement.FULL_SHARE + Placement.OVERHEAD_SHARE / (loopsInUse - 1);
+    calmNanos = Math.max(0, calmNanos + (calm ? periodNanos : -periodNanos));
+    boolean isShort = fullness(packing, loopsInUse) > Placement.FULL_SHARE;
+    shortNanos = isShort ? shortNanos + periodNanos : 0;
+    if (isShort && (tookOver || shortNanos >= Placement.SHORT_NANOS)) {
       loopsInUse++;
+      calmNanos = 0;
     } else if (calmNanos >= Placement.CALM_NANOS) {
       loopsInUse--;
       work.set(Math.max(0, work.value() - Placement.OVERHEAD_SHARE));
@@ -94,12 +94,13 @@ final class LoopPlacement {
     return wanted;
   }
 
-  /** Loops that wait for processors look busy, but many more of them would only wait longer. */
-  private boolean areEnough(int count, double sharedWork) {
-    double processors = sharedWork * processorShare.value();
-    return count < Placement.FEW_LOOPS
-        ? sharedWork <= Placement.FULL_SHARE * count && processors <= Placement.MOST_WORK_ON_FEWER
-        : processors <= Placement.MANY_FULL_SHARE * count;
+  /**
+   * How busy the busiest loop is. Loops that wait for processors look busy, but many more of them
+   * would only wait longer, and make each order dearer.
+   */
+  private double fullness(LoopPacking packing, int count) {
+    double share = count < Placement.FEW_LOOPS ? 1 : processorShare.value();
+    return packing.busiestShared() * share * share;
   }
 
   private void findHot(double workATask) {
@@ -121,19 +122,23 @@ final class LoopPlacement {
 
   /**
    * Counts each group that has just been taken over as a usual one. Its own work would take seconds
-   * to show, in which it and the requests that waited for it would overfill its loop.
+   * to show, in which it and the requests that waited for it would overfill its loop. Returns
+   * whether there was any.
    */
-  private void expectNewGroups(int[] loopOf) {
+  private boolean expectNewGroups(int[] loopOf) {
+    boolean any = false;
     long known = IntStream.range(0, tasks.length).filter(group -> wasLed[group]).count();
     double usualTasks = Arrays.stream(tasks).sum() / Math.max(1, known);
     double usualWork = known == 0 ? 0 : work.value() / known;
     for (int group = 0; group < tasks.length; group++) {
       if (loopOf[group] != NOT_LED && !wasLed[group]) {
+        any = true;
         tasks[group] = usualTasks;
         work.set(Math.min(loops, work.value() + usualWork));
       }
       wasLed[group] = loopOf[group] != NOT_LED;
     }
+    return any;
   }
 
   boolean isInUse(int loop) {
