@@ -171,10 +171,6 @@ final class GroupExecutor implements GroupTasks {
     return stay.resident.isAsleep();
   }
 
-  Pulses pulses() {
-    return stay.loop.pulses;
-  }
-
   void requestSeal(Urgency urgency) {
     stay.loop.requestSeal(stay.resident, urgency);
   }

@@ -94,13 +94,13 @@ record ReplicaPorts(
 
   @Override
   public long nanosSincePulse(Member member) {
-    return executor.pulses().nanosSince(member.node(), executor.loopNanos());
+    return executor.loop().nanosSincePulse(member.node());
   }
 
   @Override
   public void send(Member to, Message message) {
     if (message instanceof Message.Sleep) {
-      executor.pulses().promise(to, executor.loopNanos());
+      executor.loop().promisePulses(to);
     }
     executor.send(to, message);
   }

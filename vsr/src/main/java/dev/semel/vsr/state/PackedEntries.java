@@ -51,7 +51,7 @@ final class PackedEntries {
       bytesThrough = new long[starts.length];
     }
 
-    @SuppressWarnings("ArrayEquals")
+    @SuppressWarnings("ReferenceEquality")
     boolean takes(Entry entry) {
       return count < starts.length && entry.array() == array;
     }
