@@ -33,7 +33,7 @@ import picocli.CommandLine.ParentCommand;
 @Command(
     name = "dev",
     description = {
-      "Runs a cluster of node processes on this machine, until Ctrl-C.",
+      "Runs a cluster of node processes on this machine, until Ctrl-C. It deploys its jars again whenever one changes.",
       "Its data is kept, and the next run in the same folder carries on with the same nodes."
     })
 final class DevCommand implements Callable<Integer> {
@@ -44,6 +44,8 @@ final class DevCommand implements Callable<Integer> {
 
   /** Long enough for many JVMs to start on few cores. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(300);
 
   /** The root command, whose class each node is started with. */
   @ParentCommand private Object semel;
@@ -68,6 +70,7 @@ final class DevCommand implements Callable<Integer> {
       }
       ClusterStatus status = awaitWhole(file);
       String cluster = status.map().cluster();
+      FileChanges jars = new FileChanges(file.applications());
       deploy(file, status);
       List<URI> urls =
           file.nodes().stream()
@@ -81,10 +84,16 @@ final class DevCommand implements Callable<Integer> {
           The nodes' logs lie beside that file. Ctrl-C stops them."""
               .formatted(cluster, urls.stream().map(URI::toString).collect(joining(" ")), config));
       // The others carry on without a node, so that killing one is a way to try a fail-over.
-      nodes.entrySet().stream()
-          .map(node -> node.getValue().onExit().thenRun(() -> reportExit(node.getKey())))
-          .toList()
-          .forEach(CompletableFuture::join);
+      var exits =
+          nodes.entrySet().stream()
+              .map(node -> node.getValue().onExit().thenRun(() -> reportExit(node.getKey())))
+              .toList();
+      while (!exits.stream().allMatch(CompletableFuture::isDone)) {
+        Thread.sleep(WATCH_PERIOD);
+        if (jars.haveChanged()) {
+          redeploy(config, status);
+        }
+      }
       return 1;
     } finally {
       stop();
@@ -141,6 +150,15 @@ final class DevCommand implements Callable<Integer> {
         deployer.await(
             deployer.deploy(file.applications(), file.writtenSettings(), waivers), PATIENCE);
       }
+    }
+  }
+
+  private void redeploy(Path config, ClusterStatus status) throws Exception {
+    try {
+      deploy(ClusterFile.read(config), status);
+      output.progress("Every group runs the changed jars.");
+    } catch (IOException | IllegalArgumentException | TimeoutException e) {
+      output.progress("The changed jars do not run: " + e.getMessage());
     }
   }
 
