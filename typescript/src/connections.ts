@@ -27,6 +27,9 @@ export interface Exchange {
 /** A connection that takes this long to open, or to answer a ping, is replaced. */
 const SILENCE_MILLIS = 3000;
 
+/** A connection has stream numbers only below 2^31, and Node leaves it open when they are used up. */
+const LAST_STREAM = 2 ** 31 - 2 ** 16;
+
 /** One HTTP/2 connection to each node. An idle one does not keep the process alive. */
 export class Connections {
   readonly #sessions = new Map<string, http2.ClientHttp2Session>();
@@ -42,6 +45,10 @@ export class Connections {
     const session = this.#sessionTo(origin);
     const method = request.body === undefined ? "GET" : "POST";
     const stream = session.request({ ":method": method, ":path": request.path, ...this.headers, ...request.headers });
+    if ((stream.id ?? 0) > LAST_STREAM) {
+      this.#sessions.delete(origin);
+      stream.once("close", () => session.close());
+    }
     let end: (result: Response | string) => void;
     const result = new Promise<Response | string>((resolve) => {
       end = (value) => {
