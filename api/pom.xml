@@ -12,4 +12,13 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+
+  <dependencies>
+    <!-- The node and the test kit bring it, so no jar needs to. -->
+    <dependency>
+      <groupId>com.cronutils</groupId>
+      <artifactId>cron-utils</artifactId>
+      <optional>true</optional>
+    </dependency>
+  </dependencies>
 </project>

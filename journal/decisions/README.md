@@ -15,6 +15,7 @@
 | [Messages between keys](applications/messages.md) | in force |
 | [Pacing slow runs at a worker](applications/pacing-slow-runs.md) | in force |
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
+| [Sequences, sagas, signals and schedules as libraries](applications/libraries-for-flows.md) | in force |
 | [Settings are part of a deployment](applications/settings-in-the-deployment.md) | in force |
 | [Webhooks](applications/webhooks.md) | in force |
 | [Every handler on the loop](applications/handlers-on-the-loop.md) | partly replaced |

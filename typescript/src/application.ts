@@ -1,9 +1,13 @@
 import { inspect } from "node:util";
 import { messageOf, Refusal } from "./errors.js";
 import { History, type HistoryOptions } from "./history.js";
+import { type Immediate, immediate } from "./immediate.js";
 import { parseJson, writeJson } from "./json.js";
 import { applyChange, type Change, entriesOf, StateLists } from "./lists.js";
+import { Saga } from "./saga.js";
+import { Schedule } from "./schedule.js";
 import { Sequence } from "./sequence.js";
+import { Signal, type SignalHandlers } from "./signal.js";
 import type { State } from "./state.js";
 import { TrackedRun } from "./tracked.js";
 import { type Cause, type Duration, type Outcome, type Records, Run, type Transaction } from "./transaction.js";
@@ -41,9 +45,6 @@ interface Handler {
   /** As JSON. */
   destinations: string;
 }
-
-/** Any result but a promise, since nothing waits inside a handler. */
-type Immediate<T> = T extends PromiseLike<unknown> ? never : T;
 
 /** A run that decided nothing, and for a reason other than a bug. */
 class Failure extends Error {
@@ -137,6 +138,40 @@ export class Application {
     return sequence;
   }
 
+  /**
+   * Declares a schedule, which must stay declared while any key has it. The handler gets the time for which it runs,
+   * and its refusal is kept for an operator.
+   */
+  schedule<R>(
+    name: string,
+    options: Omit<CommandOptions<Date>, "input">,
+    handler: (tx: Transaction, due: Date) => Immediate<R>,
+  ): Schedule {
+    const schedule = new Schedule(name);
+    this.internal(schedule.name, { input: () => null }, (tx) => schedule.fire(tx));
+    this.internal(`${schedule.name}/run`, { ...options, input: (due) => new Date(String(due)) }, (tx, due): unknown =>
+      schedule.covers(tx, due) ? handler(tx, due) : "stopped",
+    );
+    return schedule;
+  }
+
+  /** Declares a signal, which must stay declared while any key awaits it. */
+  signal<T extends NonNullable<unknown>>(name: string, handlers: SignalHandlers<T>): Signal<T> {
+    const signal = new Signal(name, handlers);
+    this.internal(signal.name, { input: () => null, destinations: handlers.destinations ?? [] }, (tx) =>
+      signal.timeOut(tx),
+    );
+    return signal;
+  }
+
+  /**
+   * Declares a saga, which must stay declared while any key has it. `onUndone` runs once all is undone, with the names
+   * of the steps whose undos were refused.
+   */
+  saga<R>(name: string, onUndone: (tx: Transaction, refused: string[]) => Immediate<R>): Saga {
+    return new Saga(name, (own, handler) => this.outcome(own, handler), onUndone);
+  }
+
   /** Gives the answer to one line of a primary's request. `serve` calls it, and so can a test. */
   answer(line: string): string {
     const question = parseJson(line) as Question;
@@ -185,15 +220,6 @@ export class Application {
 
 function outcomeIn({ input, context }: Question): Outcome {
   return { ...(input as Outcome), context };
-}
-
-function immediate<T>(result: T): T {
-  if (result instanceof Promise) {
-    // It will fail at its next use of the records, which must not end the process.
-    result.catch(() => {});
-    throw new TypeError("a handler cannot be async; emit a call, and go on in its outcome handler");
-  }
-  return result;
 }
 
 function endingOf(thrown: unknown): string {

@@ -3,8 +3,12 @@ export { type Answer, type CallOptions, Client, type ClientOptions, type SendOpt
 export { Refusal, SemelError } from "./errors.js";
 export type { HistoryOptions } from "./history.js";
 export { ExactNumber, parseJson, writeJson } from "./json.js";
+export type { Saga, Step } from "./saga.js";
+export { type OpenEffect, Sandbox } from "./sandbox.js";
+export type { Missed, Schedule } from "./schedule.js";
 export type { Sequence } from "./sequence.js";
 export { type ServeOptions, serve } from "./server.js";
+export type { Signal, SignalHandlers } from "./signal.js";
 export { State } from "./state.js";
 export type { Call, Cause, Duration, Message, Outcome, Records, Transaction } from "./transaction.js";
 export type { Waiting } from "./waiting.js";

@@ -29,7 +29,7 @@ export class Sequence {
       tx.put(this.name, { next: 0, end: 0 });
       emit(tx, record, this.name);
     } else {
-      tx.check(record);
+      tx.check({ ...record, handler: this.name });
       tx.put(this.name, { next: queue.next, end: queue.end + 1 });
       tx.put(`${this.name}/${queue.end}`, record);
     }

@@ -255,6 +255,7 @@ export class Run implements Transaction {
   #emit(effect: { call?: object; send?: object; handler: string | undefined; context: string | undefined }): void {
     this.#use(effect.context ?? "");
     if (effect.handler !== undefined) this.requireHandler("outcome", effect.handler);
+    else if (effect.context !== undefined) throw new TypeError("an effect with a context needs a handler");
     this.#effects.push(writeJson(effect));
   }
 

@@ -1,5 +1,5 @@
 // The worker of LibrariesTest, which does what Bazaar.java does: node bazaar.js PORT TOKEN
-import { Application, State, serve } from "../src/index.js";
+import { Application, State, serve, type Transaction } from "../src/index.js";
 
 const ORDER = new State("order", "new");
 const text = { input: String };
@@ -7,12 +7,35 @@ const any = { input: () => null };
 
 const app = new Application("bazaar").history("90d").list(ORDER, "held", "failed");
 const events = app.sequence("events", () => {});
+const saga = app.saga("booking", (tx) => ORDER.enter(tx, "failed"));
+const scan = app.signal<string>("scan", {
+  onValue: (tx, state) => {
+    saga.commit(tx);
+    ORDER.enter(tx, state);
+  },
+  onTimeout: (tx) => saga.undo(tx),
+});
+const bus = (tx: Transaction, path: string) => ({ destination: "bus", path, body: tx.key });
+const book = saga.step(
+  "book",
+  (tx) => bus(tx, "/unbook"),
+  (tx) => scan.await(tx, "1s"),
+);
+const hold = saga.step(
+  "hold",
+  (tx) => bus(tx, "/release"),
+  (tx) => book.start(tx, bus(tx, "/book")),
+);
+const renewal = app.schedule("renewal", {}, (tx) => ORDER.expect(tx, "subscribed"));
 
 app
+  .command("scan", text, (tx, state) => scan.give(tx, state))
+  .command("book", any, (tx) => hold.start(tx, bus(tx, "/hold")))
+  .command("subscribe", text, (tx, cron) => renewal.start(tx, cron, "Europe/London", "RUN_ONCE"))
   .command("move", text, (tx, state) => {
     const number = (tx.get<number>("moves") ?? 0) + 1;
     tx.put("moves", number);
-    events.emit(tx, { destination: "bus", path: `/events/${number}`, body: tx.key });
+    events.emit(tx, { destination: "bus", path: `/events/${number}`, body: tx.key, context: state });
     return ORDER.enter(tx, state);
   })
   .command("capture", any, (tx) => {

@@ -1,16 +1,16 @@
 package dev.semel.cli;
 
-import dev.semel.server.fixtures.Jars;
-import dev.semel.client.Call;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.cli.testing.Traffic;
+import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
 import dev.semel.processes.JavaProcess;
 import dev.semel.server.config.FreePorts;
+import dev.semel.server.fixtures.Jars;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,9 +55,8 @@ class DevTest extends ProcessTest {
   @Test
   void devDeploysAChangedJarAndOutlivesABrokenOne() throws Exception {
     Path jar = Files.move(Jars.of(folder, FoundingTest.Greeter.class), folder.resolve("app.jar"));
-    Files.writeString(cluster.config(), "applications = ['app.jar']\n");
     List<String> arguments =
-        List.of("dev", "--data=" + folder, "--nodes=1", "--groups=4", "--port=" + FreePorts.next());
+        List.of("dev", "--data=" + folder, "--nodes=1", "--groups=4", "--app=" + jar);
     JavaProcess dev =
         new JavaProcess(JavaProcess.LIGHT_OPTIONS, Semel.class, arguments, folder.resolve("log"));
     try {
@@ -65,11 +64,13 @@ class DevTest extends ProcessTest {
       Files.writeString(jar, "half a jar");
       eventually(() -> assertThat(dev.output()).contains("The changed jars do not run"));
 
-      Files.move(Jars.of(folder, RightsTest.Loyalty.class), jar, StandardCopyOption.REPLACE_EXISTING);
+      Files.move(
+          Jars.of(folder, RightsTest.Loyalty.class), jar, StandardCopyOption.REPLACE_EXISTING);
 
       eventually(() -> assertThat(dev.output()).contains("Every group runs the changed jars"));
       try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
-        assertThat(client.send(Call.query("loyalty", "ann", "rate")).join().status()).isEqualTo(200);
+        assertThat(client.send(Call.query("loyalty", "ann", "rate")).join().status())
+            .isEqualTo(200);
       }
     } finally {
       dev.stop();

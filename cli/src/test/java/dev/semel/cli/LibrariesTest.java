@@ -13,9 +13,10 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Histories, lists and sequences on real nodes. */
+/** The libraries of the API on real nodes. */
 class LibrariesTest extends BazaarTest {
   private static final List<String> STATES = List.of("held", "failed", "done");
   private static final int ROUNDS = 9;
@@ -123,13 +124,42 @@ class LibrariesTest extends BazaarTest {
   }
 
   @Test
-  void theStatusNamesARefusedMessage() throws Exception {
+  void theStatusNamesARefusedMessageAndTheLogARefusedTimersKey() throws Exception {
     run("subscription-1", "nag", "").join();
 
     eventually(
         () -> {
           assertThat(Run.on(cluster, "status").out())
               .contains("semel messages list --state refused");
+          assertThat(cluster.node(1).output() + cluster.node(2).output() + cluster.node(3).output())
+              .contains("the timer nag of bazaar/subscription-1", "409: the order is new");
+        });
+  }
+
+  @Test
+  void sagasSignalsAndSchedulesGoOnThroughAKill() throws Exception {
+    assertThat(run("ann", "subscribe", "0 6 * * MONDAY").join().refusal()).contains("MONDAY");
+    assertThat(run("ann", "subscribe", "* * * * *").join().status()).isEqualTo(200);
+    List<String> early = IntStream.range(0, 50).mapToObj(it -> "early-" + it).toList();
+    List<String> never = IntStream.range(0, 50).mapToObj(it -> "never-" + it).toList();
+    early.stream().map(it -> run(it, "scan", "held")).toList().forEach(CompletableFuture::join);
+    var booked =
+        Stream.concat(early.stream(), never.stream()).map(it -> run(it, "book", "")).toList();
+    booked.getFirst().join();
+    cluster.start(1);
+
+    eventually(() -> assertThat(keysIn("held")).containsExactlyInAnyOrderElementsOf(early));
+    eventually(() -> assertThat(keysIn("failed")).containsExactlyInAnyOrderElementsOf(never));
+    assertThat(early).map(actions::get).containsOnly(List.of("/hold", "/book"));
+    assertThat(never)
+        .map(actions::get)
+        .containsOnly(List.of("/hold", "/book", "/unbook", "/release"));
+    eventually(
+        () -> {
+          JsonNode key = asSupport("key", "show", "bazaar", "ann");
+          assertThat(key.path("messages").toString()).contains("refused", "the order is new");
+          assertThat(key.path("timers").findValuesAsText("name"))
+              .containsExactly("~schedule/renewal");
         });
   }
 

@@ -275,7 +275,7 @@ class RightsTest extends ProcessTest {
       if (!all.contains("authorization")) {
         all.add("authorization", "Bearer " + token(who));
       }
-      String[] line = request.split(" ");
+      String[] line = request.split(" ", 2);
       byte[] body = (request.startsWith("POST /v1/apps") ? "1" : "").getBytes(UTF_8);
       return client.send(new HttpRequest(line[0], line[1], all, body), 30_000).get();
     }

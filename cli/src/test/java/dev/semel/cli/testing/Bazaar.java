@@ -3,11 +3,16 @@ package dev.semel.cli.testing;
 import dev.semel.api.Application;
 import dev.semel.api.Effect;
 import dev.semel.api.Registry;
+import dev.semel.api.Saga;
+import dev.semel.api.Schedule;
+import dev.semel.api.Schedule.Missed;
 import dev.semel.api.Sequence;
 import dev.semel.api.Settings;
+import dev.semel.api.Signal;
 import dev.semel.api.State;
 import dev.semel.api.Tracking;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.Set;
 
 /** Uses the libraries on the API. {@code typescript/test/bazaar.ts} does the same as a worker. */
@@ -31,7 +36,7 @@ public final class Bazaar implements Application {
         (tx, state) -> {
           int number = tx.get("moves", Integer.class).orElse(0) + 1;
           tx.put("moves", number);
-          events.emit(tx, Effect.call("bus", "/events/" + number, tx.key()));
+          events.emit(tx, Effect.call("bus", "/events/" + number, tx.key()), state);
           return ORDER.enter(tx, state);
         });
     registry.command(
@@ -53,6 +58,7 @@ public final class Bazaar implements Application {
           tx.schedule("nag", Duration.ZERO, "capture", 0);
           return true;
         });
+    declareFlows(registry);
     registry.command(
         "forget",
         byte[].class,
@@ -60,5 +66,46 @@ public final class Bazaar implements Application {
           tx.purge();
           return true;
         });
+  }
+
+  private void declareFlows(Registry registry) {
+    Saga saga = Saga.declare(registry, "booking", (tx, _) -> ORDER.enter(tx, "failed"));
+    Signal<String> scan =
+        Signal.declare(
+            registry,
+            "scan",
+            String.class,
+            Set.of("bus"),
+            (tx, state) -> {
+              saga.commit(tx);
+              ORDER.enter(tx, state);
+            },
+            saga::undo);
+    Saga.Step book =
+        saga.step(
+            "book",
+            (tx, _) -> Effect.call("bus", "/unbook", tx.key()),
+            (tx, _) -> scan.await(tx, Duration.ofSeconds(1)));
+    Saga.Step hold =
+        saga.step(
+            "hold",
+            (tx, _) -> Effect.call("bus", "/release", tx.key()),
+            (tx, _) -> book.start(tx, Effect.call("bus", "/book", tx.key())));
+    Schedule renewal =
+        Schedule.declare(
+            this, registry, "renewal", Set.of(), (tx, _) -> ORDER.expect(tx, "subscribed"));
+    registry.command("scan", String.class, scan::give);
+    registry.command(
+        "book",
+        byte[].class,
+        Set.of("bus"),
+        (tx, _) -> {
+          hold.start(tx, Effect.call("bus", "/hold", tx.key()));
+          return true;
+        });
+    registry.command(
+        "subscribe",
+        String.class,
+        (tx, cron) -> renewal.start(tx, cron, ZoneId.of("Europe/London"), Missed.RUN_ONCE));
   }
 }

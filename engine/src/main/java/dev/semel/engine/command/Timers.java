@@ -311,6 +311,7 @@ public final class Timers {
 
     @Override
     public void onRefused(Refusal refusal, byte[] reply) {
+      failures.timerRefused(appKey, TimerId.decode(row.id()).name(), timer.command(), refusal);
       consume(Event.TIMER_REFUSED);
     }
 

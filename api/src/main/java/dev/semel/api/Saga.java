@@ -1,0 +1,180 @@
+package dev.semel.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/**
+ * Steps that can be undone at any moment. Undoing cancels the open steps and waits for their
+ * answers, and then undoes each success, the latest first and one at a time.
+ */
+public final class Saga {
+  /**
+   * A key's saga. It has no record while it has nothing open and nothing to undo.
+   *
+   * @param open how many steps or undos await their answers
+   * @param done how many undos are stored
+   * @param refused the steps whose undos were refused
+   */
+  record Progress(int open, int done, boolean isUndoing, List<String> refused) {}
+
+  private static final Progress IDLE = new Progress(0, 0, false, List.of());
+
+  /** One kind of step. A key may have many of it open at once. */
+  public final class Step {
+    private final String handler;
+
+    private Step(String handler) {
+      this.handler = handler;
+    }
+
+    /**
+     * Emits the step's call or message, which takes no {@code then} or {@code named}.
+     *
+     * @throws Refusal a conflict, while the saga is being undone
+     */
+    public void start(Transaction tx, Effect effect) {
+      start(tx, effect, "");
+    }
+
+    /** The same, with a {@linkplain Outcome#context context} for its handlers. */
+    public void start(Transaction tx, Effect effect, String context) {
+      if (effect.handler() != null || effect.name() != null) {
+        throw new IllegalArgumentException("a step's effect takes no then or named");
+      }
+      Progress it = progressOf(tx);
+      Refusal.conflictIf(it.isUndoing, "the " + label + " is being undone");
+      tx.emit((effect.targetKey() == null ? effect.named(name) : effect).then(handler, context));
+      save(tx, new Progress(it.open + 1, it.done, false, it.refused));
+    }
+  }
+
+  private final Registry registry;
+  private final String label;
+
+  /** That of its record, of its open calls, and of its undos' outcome handler. */
+  private final String name;
+
+  private final BiConsumer<Transaction, List<String>> onUndone;
+
+  private Saga(Registry registry, String label, BiConsumer<Transaction, List<String>> onUndone) {
+    this.registry = registry;
+    this.label = label;
+    this.name = "~saga/" + label;
+    this.onUndone = onUndone;
+  }
+
+  /**
+   * Declares a saga, which must stay declared while any key has it.
+   *
+   * @param onUndone runs once all is undone, with the names of the steps whose undos were refused
+   */
+  public static Saga declare(
+      Registry registry, String name, BiConsumer<Transaction, List<String>> onUndone) {
+    if (name.contains("/")) {
+      throw new IllegalArgumentException("the name of the saga " + name + " has a /");
+    }
+    Saga saga = new Saga(registry, name, onUndone);
+    registry.outcome(saga.name, saga::onUndoAnswered);
+    return saga;
+  }
+
+  /**
+   * Declares a step. Call it in {@code register}.
+   *
+   * @param undo gives the effect that undoes a success, from that success. The effect takes no
+   *     {@code then}, {@code named} or {@code once}.
+   * @param handler gets the outcome, unless the saga is being undone by then
+   */
+  public Step step(
+      String stepName, BiFunction<Transaction, Outcome, Effect> undo, OutcomeHandler handler) {
+    Step step = new Step(name + "/" + stepName);
+    registry.outcome(
+        step.handler,
+        (tx, outcome) -> {
+          Progress it = progressOf(tx);
+          int done = it.done;
+          if (outcome.succeeded()) {
+            tx.put(name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName));
+          }
+          Progress next = new Progress(it.open - 1, done, it.isUndoing, it.refused);
+          if (it.isUndoing) {
+            goBack(tx, next);
+          } else {
+            save(tx, next);
+            handler.handle(tx, outcome);
+          }
+        });
+    return step;
+  }
+
+  /** How many steps await their answers. In a step's handler, its own is not among them. */
+  public int openSteps(Records records) {
+    Progress it = progressOf(records);
+    return it.isUndoing ? 0 : it.open;
+  }
+
+  /**
+   * Begins to undo, unless that has begun. With nothing to undo or await, {@code onUndone} runs
+   * within this call, so change the key's state before it.
+   */
+  public void undo(Transaction tx) {
+    Progress it = progressOf(tx);
+    if (!it.isUndoing) {
+      if (it.open > 0) {
+        tx.cancel(name);
+      }
+      goBack(tx, new Progress(it.open, it.done, true, List.of()));
+    }
+  }
+
+  /**
+   * Makes the successes so far final, by forgetting their undos.
+   *
+   * @throws Refusal a conflict, while the saga is being undone
+   */
+  public void commit(Transaction tx) {
+    Progress it = progressOf(tx);
+    Refusal.conflictIf(it.isUndoing, "the " + label + " is being undone");
+    for (int number = 0; number < it.done; number++) {
+      tx.delete(name + "/" + number);
+    }
+    save(tx, new Progress(it.open, 0, false, List.of()));
+  }
+
+  private void onUndoAnswered(Transaction tx, Outcome outcome) {
+    Progress it = progressOf(tx);
+    List<String> refused = new ArrayList<>(it.refused);
+    if (!outcome.succeeded()) {
+      refused.add(outcome.context());
+    }
+    goBack(tx, new Progress(it.open - 1, it.done, true, refused));
+  }
+
+  private void goBack(Transaction tx, Progress it) {
+    if (it.open > 0) {
+      save(tx, it);
+    } else if (it.done > 0) {
+      String last = name + "/" + (it.done - 1);
+      tx.emit(tx.get(last, WaitingEffect.class).orElseThrow().then(name));
+      tx.delete(last);
+      save(tx, new Progress(1, it.done - 1, true, it.refused));
+    } else {
+      tx.delete(name);
+      onUndone.accept(tx, it.refused);
+    }
+  }
+
+  private Progress progressOf(Records records) {
+    return records.get(name, Progress.class).orElse(IDLE);
+  }
+
+  private void save(Transaction tx, Progress progress) {
+    if (progress.equals(IDLE)) {
+      tx.delete(name);
+    } else {
+      tx.put(name, progress);
+    }
+  }
+}

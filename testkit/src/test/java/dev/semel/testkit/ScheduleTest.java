@@ -1,0 +1,125 @@
+package dev.semel.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.api.Application;
+import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Schedule;
+import dev.semel.api.Schedule.Missed;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScheduleTest implements Application {
+  private final List<Instant> runs = new ArrayList<>();
+  private Schedule renewal;
+  private final Sandbox shop = new Sandbox(this);
+
+  record Start(Missed missed, int hoursAgo) {}
+
+  @Override
+  public String name() {
+    return "shop";
+  }
+
+  @Override
+  public void register(Registry registry, Settings settings) {
+    renewal =
+        Schedule.declare(
+            this,
+            registry,
+            "renewal",
+            Set.of(),
+            (_, due) -> {
+              runs.add(due);
+              throw Refusal.conflict("the card has expired");
+            });
+    registry.command(
+        "start",
+        Start.class,
+        (tx, it) -> {
+          Instant then = tx.now().minus(Duration.ofHours(it.hoursAgo));
+          return renewal.start(at(then, tx), "0 * * * *", ZoneOffset.UTC, it.missed);
+        });
+    registry.command(
+        "stop",
+        byte[].class,
+        (tx, _) -> {
+          renewal.stop(tx);
+          return true;
+        });
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/cron-times.txt", delimiter = '|')
+  void anExpressionHasItsTimesOrIsRefused(
+      String cron, ZoneId zone, Instant start, String expected) {
+    if (!Character.isDigit(expected.charAt(0))) {
+      assertThatThrownBy(() -> renewal.start(at(start, null), cron, zone, Missed.RUN_ALL))
+          .isInstanceOf(Refusal.class)
+          .hasMessageContaining(expected);
+      return;
+    }
+    Instant time = start;
+    for (String next : expected.split(" ")) {
+      time = renewal.start(at(time, null), cron, zone, Missed.RUN_ALL);
+      assertThat(time).isEqualTo(next);
+    }
+  }
+
+  @Test
+  void aSeriesOutlivesRefusalsAndEndsAtOnceWhenItIsStopped() {
+    Instant first = shop.command("ann", "start", new Start(Missed.RUN_ONCE, 0)).as(Instant.class);
+    for (int hour = 0; hour < 3; hour++) {
+      shop.advance(Duration.ofHours(1));
+      shop.deliverMessages();
+    }
+    assertThat(runs).containsExactly(first, first.plusSeconds(3600), first.plusSeconds(7200));
+
+    shop.advance(Duration.ofHours(1));
+    shop.command("ann", "stop", "{}");
+    assertThat(shop.timers()).isEmpty();
+    shop.command("ann", "start", new Start(Missed.RUN_ONCE, 0));
+    shop.deliverMessages();
+    assertThat(runs).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RUN_ONCE, 1", "RUN_ALL, 5"})
+  void missedTimesRunAsTheSeriesSays(Missed missed, int count) {
+    shop.advance(
+        Duration.between(shop.now(), shop.now().truncatedTo(ChronoUnit.HOURS).plusSeconds(3660)));
+    shop.command("ann", "start", new Start(missed, 5));
+    shop.advance(Duration.ofSeconds(1));
+    shop.deliverMessages();
+
+    assertThat(runs).hasSize(count).doesNotHaveDuplicates();
+  }
+
+  /** A transaction at another time. With none to pass on to, it has no records. */
+  private static Transaction at(Instant time, Transaction real) {
+    return (Transaction)
+        Proxy.newProxyInstance(
+            Transaction.class.getClassLoader(),
+            new Class<?>[] {Transaction.class},
+            (_, method, arguments) ->
+                method.getName().equals("now")
+                    ? time
+                    : real == null ? Optional.empty() : method.invoke(real, arguments));
+  }
+}

@@ -1,0 +1,272 @@
+import type { Application } from "./application.js";
+import { Refusal } from "./errors.js";
+import { parseJson, writeJson } from "./json.js";
+import { type Call, type Cause, type Duration, type Message, millisOf, type Outcome } from "./transaction.js";
+
+/** An effect that waits for the test's answer. */
+export interface OpenEffect {
+  /** The key that has emitted it. */
+  readonly key: string;
+  readonly call: Call | undefined;
+  readonly message: Message | undefined;
+  /** Whether it was cancelled or is past its deadline, so that the test may withdraw it. */
+  readonly isCancelled: boolean;
+  succeed(body?: unknown, status?: number): void;
+  refuse(status: number, body?: unknown): void;
+  withdraw(): void;
+  /** Runs the command of a message to this application, and then its outcome handler. */
+  deliver(): void;
+}
+
+interface Emitted {
+  call?: Omit<Call, "notAfter"> & { notAfter?: string };
+  send?: Message;
+  handler?: string;
+  context?: string;
+}
+
+interface Open extends Emitted {
+  key: string;
+  isCancelled?: boolean;
+  /** A message's answer, if its command has run but its outcome handler has thrown. */
+  delivered?: Answer;
+}
+
+type Answer = Omit<Outcome, "context">;
+
+interface Timer {
+  key: string;
+  name: string;
+  due: Date;
+  command: string;
+  input: unknown;
+}
+
+/** A worker's decision, as the protocol has it. */
+interface Decision {
+  purge: boolean;
+  put: Record<string, unknown>;
+  delete: string[];
+  schedule: Record<string, { at?: string; after?: Duration; command: string; input: unknown }>;
+  unschedule: string[];
+  cancel: string[];
+  effects: Emitted[];
+  check?: Emitted[];
+}
+
+const MOST_EFFECTS = 64;
+
+/**
+ * One application with its records in memory, for tests. Each effect waits until the test answers it, so a test can try
+ * any outcomes in any order. A run that throws changes nothing. Unlike a node, it lets no record expire, and checks
+ * only a call's destination, its `once` name and the number of effects.
+ */
+export class Sandbox {
+  readonly #records = new Map<string, Map<string, unknown>>();
+  readonly #onceNames = new Map<string, Set<string>>();
+  readonly #events = new Map<string, unknown>();
+  #open: Open[] = [];
+  #timers: Timer[] = [];
+  #now: number;
+
+  /** The cluster has these destinations. Its clock starts at `now`, and only `advance` moves it. */
+  constructor(
+    private readonly app: Application,
+    private readonly destinations: readonly string[] = [],
+    now = new Date(),
+  ) {
+    this.#now = +now;
+  }
+
+  /** Returns the command's reply, or throws its `Refusal`. */
+  command<R = unknown>(key: string, name: string, input: unknown = {}): R {
+    return this.#run(key, "command", name, input, { cause: "client" }) as R;
+  }
+
+  /** Runs a command as a webhook's event does, unless this key has taken an event with this ID. */
+  event<R = unknown>(key: string, name: string, eventId: string, input: unknown): R {
+    const id = writeJson([key, eventId]);
+    if (!this.#events.has(id))
+      this.#events.set(id, this.#run(key, "command", name, input, { cause: "event", eventId }));
+    return this.#events.get(id) as R;
+  }
+
+  query<R = unknown>(key: string, name: string, parameters: Record<string, string> = {}): R {
+    return this.#run(key, "query", name, parameters, {}) as R;
+  }
+
+  /** A copy of a key's records. */
+  records(key: string): Record<string, unknown> {
+    return parseJson(writeJson(Object.fromEntries(this.#records.get(key) ?? []))) as Record<string, unknown>;
+  }
+
+  /** The open calls and messages, oldest first. */
+  effects(): OpenEffect[] {
+    return this.#open.map((open) => this.#viewOf(open));
+  }
+
+  /** The one open call to this path. It throws if there is none, or more than one. */
+  call(destination: string, path: string): OpenEffect {
+    const found = this.effects().filter(({ call }) => call?.destination === destination && (call.path ?? "") === path);
+    if (found[0] === undefined || found.length > 1) {
+      throw new Error(
+        `expected one open call to ${destination} ${path}, but the open ones are ${writeJson(this.#open)}`,
+      );
+    }
+    return found[0];
+  }
+
+  /** Delivers the messages to this application, oldest first, and those that follow, until none is open. */
+  deliverMessages(): void {
+    for (;;) {
+      const next = this.#open.find((it) => it.send?.app === this.app.name);
+      if (next === undefined) return;
+      this.#deliver(next);
+    }
+  }
+
+  /** The timers that have yet to fire, soonest first. */
+  timers(): Timer[] {
+    const order = (a: string, b: string) => Buffer.compare(Buffer.from(a), Buffer.from(b));
+    return this.#timers.toSorted((a, b) => +a.due - +b.due || order(a.key, b.key) || order(a.name, b.name));
+  }
+
+  now(): Date {
+    return new Date(this.#now);
+  }
+
+  /** Lets time pass. Each timer fires at its due time. If its command fails, the clock stops there and it stays. */
+  advance(time: Duration): void {
+    const end = this.#now + millisOf(time);
+    for (let [next] = this.timers(); next !== undefined && +next.due <= end; [next] = this.timers()) {
+      this.#now = +next.due;
+      try {
+        this.#run(next.key, "command", next.command, next.input, { cause: "timer" });
+      } catch (thrown) {
+        if (!(thrown instanceof Refusal)) throw thrown;
+      }
+      this.#timers = this.#timers.filter((it) => it !== next);
+    }
+    this.#now = end;
+  }
+
+  #viewOf(open: Open): OpenEffect {
+    const { notAfter, ...call } = open.call ?? { destination: "" };
+    const deadline = notAfter === undefined ? undefined : new Date(notAfter);
+    const isCancelled = () => open.isCancelled === true || (deadline !== undefined && +deadline < this.#now);
+    return {
+      key: open.key,
+      call: open.call && (deadline ? { ...call, notAfter: deadline } : call),
+      message: open.send,
+      get isCancelled() {
+        return isCancelled();
+      },
+      succeed: (body = {}, status = 200) => this.#answer(open, { state: "succeeded", status, body }),
+      refuse: (status, body = {}) => this.#answer(open, { state: "refused", status, body }),
+      withdraw: () => {
+        if (!isCancelled()) throw new Error("only a call that is cancelled or past its deadline can be withdrawn");
+        this.#answer(open, { state: "withdrawn" });
+      },
+      deliver: () => this.#deliver(open),
+    };
+  }
+
+  #deliver(open: Open): void {
+    const { send } = open;
+    if (send?.app !== this.app.name || !this.#open.includes(open)) {
+      throw new Error("that is no open message to this application; answer others with succeed or refuse");
+    }
+    try {
+      open.delivered ??= {
+        state: "succeeded",
+        status: 200,
+        body: this.#run(send.key, "command", send.command, send.input, { cause: "message" }),
+      };
+    } catch (thrown) {
+      if (!(thrown instanceof Refusal)) throw thrown;
+      open.delivered = { state: "refused", status: thrown.status, body: { detail: thrown.message } };
+    }
+    this.#answer(open, open.delivered);
+  }
+
+  #answer(open: Open, answer: Answer): void {
+    if (!this.#open.includes(open)) throw new Error("that effect has been answered already");
+    const freed = answer.state === "withdrawn" ? open.call?.once : undefined;
+    const names = this.#onceNames.get(open.key);
+    if (freed !== undefined) names?.delete(freed);
+    try {
+      if (open.handler !== undefined)
+        this.#run(open.key, "outcome", open.handler, answer, { context: open.context ?? "" });
+    } catch (thrown) {
+      if (freed !== undefined) names?.add(freed);
+      throw thrown;
+    }
+    this.#open = this.#open.filter((it) => it !== open);
+  }
+
+  #run(
+    key: string,
+    kind: string,
+    name: string,
+    input: unknown,
+    more: { cause?: Cause; eventId?: string; context?: string },
+  ): unknown {
+    const records = Object.fromEntries(this.#records.get(key) ?? []);
+    const emitted = [...(this.#onceNames.get(key) ?? [])];
+    const line = writeJson({ app: this.app.name, kind, name, key, input, records, emitted, now: this.#now, ...more });
+    const { reply, transact, refusal, failure } = parseJson(this.app.answer(line)) as {
+      reply: unknown;
+      transact: Decision;
+      refusal?: { status: 400 | 404 | 409; detail: string };
+      failure?: { kind: string; detail: string };
+    };
+    if (refusal) throw new Refusal(refusal.status, refusal.detail);
+    if (failure?.kind === "malformed" && (more.cause === "client" || more.cause === "event")) {
+      throw Refusal.invalid(failure.detail);
+    }
+    if (failure) throw new Error(failure.detail);
+    this.#check(transact, emitted);
+    this.#apply(key, transact);
+    return reply;
+  }
+
+  #check({ effects, check = [] }: Decision, emitted: readonly string[]): void {
+    if (effects.length > MOST_EFFECTS) throw new RangeError(`a run may emit at most ${MOST_EFFECTS} effects`);
+    for (const { call } of [...effects, ...check]) {
+      if (call && !this.destinations.includes(call.destination)) {
+        throw new Error(`the cluster has no destination named ${call.destination}`);
+      }
+    }
+    const taken = new Set(emitted);
+    for (const once of effects.flatMap((it) => it.call?.once ?? [])) {
+      if (taken.has(once)) throw Refusal.conflict(`this key has emitted ${once} already`);
+      taken.add(once);
+    }
+  }
+
+  #apply(key: string, decision: Decision): void {
+    const records = (decision.purge ? undefined : this.#records.get(key)) ?? new Map<string, unknown>();
+    for (const [name, value] of Object.entries(decision.put)) records.set(name, value);
+    for (const name of decision.delete) records.delete(name);
+    this.#records.set(key, records);
+
+    const changed = [...decision.unschedule, ...Object.keys(decision.schedule)];
+    this.#timers = this.#timers.filter((it) => it.key !== key || !(decision.purge || changed.includes(it.name)));
+    for (const [name, { at = "", after, command, input }] of Object.entries(decision.schedule)) {
+      const due = after === undefined ? Date.parse(at) : this.#now + millisOf(after);
+      this.#timers.push({ key, name, due: new Date(Math.max(due, this.#now + 1)), command, input });
+    }
+
+    for (const open of this.#open.filter((it) => it.key === key)) {
+      if (decision.purge) delete open.handler;
+      if (open.call && (decision.purge || decision.cancel.some((it) => it === open.call?.name)))
+        open.isCancelled = true;
+    }
+    for (const effect of decision.effects) {
+      this.#open.push({ ...effect, key });
+      if (effect.call?.once !== undefined) {
+        this.#onceNames.set(key, (this.#onceNames.get(key) ?? new Set<string>()).add(effect.call.once));
+      }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Application, Refusal, Sandbox, State, type Transaction } from "../src/index.js";
+
+const any = { input: () => null };
+const ORDER = new State("order", "new");
+
+/** The same numbers at each run. */
+function randomFrom(seed: number): (below: number) => number {
+  let state = seed + 1;
+  return (below) => {
+    state = (state * 48271) % 2147483647;
+    return Math.floor(state / 64) % below;
+  };
+}
+
+test("an expression has the times or the refusal that it has in Java", () => {
+  const file = new URL("../../../testkit/src/test/resources/cron-times.txt", import.meta.url);
+  for (const line of readFileSync(file, "utf8").match(/^[^#\n].*/gm) ?? assert.fail()) {
+    const [cron = "", zone = "", start = "", expected = ""] = line.split("|").map((it) => it.trim());
+    const app = new Application("shop");
+    const schedule = app.schedule("s", {}, () => {});
+    app.command("start", any, (tx) => schedule.start(tx, cron, zone, "RUN_ALL"));
+    const next = (time: string) => new Sandbox(app, [], new Date(time)).command<string>("k", "start");
+    if (/^\d/.test(expected)) {
+      const times = expected.split(" ").map((it) => new Date(it).toISOString());
+      assert.deepEqual([start, ...times.slice(0, -1)].map(next), times, line);
+    } else {
+      assert.throws(
+        () => next(start),
+        (it) => it instanceof Refusal && it.message.includes(expected),
+        line,
+      );
+    }
+  }
+});
+
+test("a series outlives refusals, and ends at once when it is stopped", () => {
+  const runs: string[] = [];
+  const app = new Application("shop");
+  const renewal = app.schedule("renewal", {}, (_, due) => {
+    runs.push(due.toISOString().slice(11, 16));
+    throw Refusal.conflict("the card has expired");
+  });
+  app.command("start", { input: String }, (tx, zone) => renewal.start(tx, "0 * * * *", zone, "RUN_ONCE"));
+  app.command("stop", any, (tx) => renewal.stop(tx));
+  const shop = new Sandbox(app, [], new Date("2027-01-01T00:30Z"));
+
+  assert.throws(() => shop.command("ann", "start", "Europe/Londn"), /Londn/);
+  shop.command("ann", "start", "UTC");
+  shop.advance("2h");
+  shop.deliverMessages();
+  shop.advance("1h");
+  shop.command("ann", "stop");
+  shop.deliverMessages();
+
+  assert.deepEqual([runs, shop.timers()], [["01:00", "02:00"], []]);
+});
+
+function orders(): Application {
+  const app = new Application("shop");
+  const saga = app.saga("order", (tx, refused) => ORDER.enter(tx, `undone [${refused}]`));
+  const undo = (tx: Transaction) => {
+    ORDER.enter(tx, "undoing");
+    saga.undo(tx);
+  };
+  const delivery = app.signal<string>("delivery", {
+    onValue: (tx, by) => {
+      saga.commit(tx);
+      ORDER.enter(tx, `signed by ${by}`);
+    },
+    onTimeout: undo,
+  });
+  const book = saga.step(
+    "book",
+    () => ({ destination: "bank", path: "/undo/book" }),
+    (tx, { state }) => (state === "succeeded" ? delivery.await(tx, "3d") : undo(tx)),
+  );
+  const hold = saga.step(
+    "hold",
+    (_, { context }) => ({ destination: "bank", path: `/undo/${context}` }),
+    (tx, { state }) => {
+      if (state !== "succeeded") undo(tx);
+      else if (saga.openSteps(tx) === 0) book.start(tx, { destination: "bank", path: "/book" });
+    },
+  );
+  return app
+    .command("place", any, (tx) => {
+      for (const context of ["a", "b", "c"]) hold.start(tx, { destination: "bank", path: `/${context}`, context });
+      ORDER.enter(tx, "open");
+    })
+    .command("scan", { input: String }, (tx, by) => delivery.give(tx, by))
+    .command("cancel", any, (tx) => {
+      ORDER.expect(tx, "open");
+      delivery.cancel(tx);
+      undo(tx);
+    });
+}
+
+test("in every order of events, each success is kept or undone latest first", () => {
+  const endings = new Set<string>();
+  for (let seed = 0; seed < 300; seed++) {
+    const random = randomFrom(seed);
+    const shop = new Sandbox(orders(), ["bank"]);
+    const [done, undone, refused]: [string[], string[], string[]] = [[], [], []];
+    shop.command("k", "place");
+    while (shop.effects().length + shop.timers().length > 0) {
+      const choice = random(16);
+      const effect = shop.effects()[random(shop.effects().length || 1)];
+      if (choice === 0 && shop.records("k").order === "open") shop.command("k", "cancel");
+      else if (choice < 3) shop.command("k", "scan", "Ada");
+      else if (choice === 3 || effect === undefined) shop.advance("4d");
+      else {
+        const [, isUndo, what = ""] = /^(\/undo)?\/(.*)/.exec(effect.call?.path ?? "") ?? [];
+        if (isUndo) undone.push(what);
+        if (effect.isCancelled && random(2) === 0) effect.withdraw();
+        else if (random(10) > 0) {
+          if (!isUndo) done.push(what);
+          effect.succeed();
+        } else {
+          if (isUndo) refused.push(what === "book" ? what : "hold");
+          effect.refuse(402);
+        }
+      }
+    }
+    const state = String(shop.records("k").order);
+    endings.add(state.replace(/\[.+]/, "[some]"));
+    if (state === "signed by Ada") assert.deepEqual([done.length, undone], [4, []], `seed ${seed}`);
+    else assert.deepEqual([state, undone], [`undone [${refused}]`, done.toReversed()], `seed ${seed}`);
+    assert.doesNotMatch(Object.keys(shop.records("k")).join(), /~saga|~await/);
+  }
+  assert.deepEqual([...endings].sort(), ["signed by Ada", "undone []", "undone [some]"]);
+});
+
+test("lists are exact whatever the order of their messages, and a purge leaves nothing", () => {
+  const app = new Application("shop").history("9d").list(ORDER, "held", "paid");
+  app
+    .command("enter", { input: String }, (tx, state) => ORDER.enter(tx, state))
+    .command("forget", any, (tx) => tx.purge());
+  const shop = new Sandbox(app);
+  const random = randomFrom(1);
+  const listed = () =>
+    Object.keys(shop.records(`~list/${"k".charCodeAt(0) % 64}`)).map((it) => it.replace(/\/\w+\//, " "));
+  for (let round = 0; round < 100; round++) {
+    let last = "";
+    for (let step = 0; step < 6; step++) {
+      last = ["held", "paid", "done", ""][random(4)] ?? "";
+      shop.command("k", last === "" ? "forget" : "enter", last);
+      shop.advance(`${random(2)}ms`);
+    }
+    while (shop.effects().length > 0) shop.effects()[random(shop.effects().length)]?.deliver();
+    assert.deepEqual(listed(), last === "held" || last === "paid" ? [`${last} k`] : []);
+    if (last === "") assert.deepEqual(shop.records("k"), {});
+  }
+});
+
+test("a sandbox keeps a node's rules for once, events, internal commands and failed runs", () => {
+  const app = new Application("shop")
+    .command("refund", { input: String }, (tx, destination) => {
+      tx.put("count", (tx.get<number>("count") ?? 0) + 1);
+      tx.call({ destination, once: "refund", name: "it" });
+    })
+    .command("cancel", any, (tx) => tx.cancel("it"))
+    .internal("note", any, (tx) => tx.put("notes", (tx.get<number>("notes") ?? 0) + 1));
+  const shop = new Sandbox(app, ["bank"]);
+
+  assert.throws(() => shop.command("k", "refund", "bnak"), /no destination named bnak/);
+  shop.command("k", "refund", "bank");
+  assert.throws(() => shop.command("k", "refund", "bank"), Refusal);
+  assert.throws(() => shop.call("bank", "").withdraw(), /only a call that is cancelled/);
+  shop.command("k", "cancel");
+  shop.call("bank", "").withdraw();
+  shop.command("k", "refund", "bank");
+  assert.throws(() => shop.command("k", "note"), /an internal command/);
+  for (const id of ["1", "1", "2"]) shop.event("k", "note", id, {});
+
+  assert.deepEqual(shop.records("k"), { count: 2, notes: 2 });
+});
