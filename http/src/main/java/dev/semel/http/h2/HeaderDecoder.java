@@ -2,20 +2,18 @@ package dev.semel.http.h2;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
 
+import dev.semel.http.LentText;
 import dev.semel.http.h2.HeaderField.Kind;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2HeadersDecoder;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one connection's HPACK (RFC 7541). A field that is in a table costs no object, and is
- * checked only once. Netty supplies the static table and undoes Huffman code.
+ * checked only once. Netty supplies the static table.
  */
 final class HeaderDecoder {
   private static final int STATIC_ENTRIES = 61;
@@ -27,9 +25,6 @@ final class HeaderDecoder {
   /** As many of the smallest entries as the table can hold, which is a power of two. */
   private static final int MAX_ENTRIES = DEFAULT_HEADER_TABLE_SIZE / HeaderField.OVERHEAD_BYTES;
 
-  /** Starts a field that is not indexed, and that has the static table's first name. */
-  private static final byte[] LITERAL_FIELD = {1};
-
   /** The dynamic table is a ring, whose newest entry is at {@link #newest}. */
   private final HeaderField[] table = new HeaderField[MAX_ENTRIES];
 
@@ -37,7 +32,6 @@ final class HeaderDecoder {
   private int entries;
   private int tableBytes;
   private int maxTableBytes = DEFAULT_HEADER_TABLE_SIZE;
-  private @Nullable Http2HeadersDecoder huffman;
 
   /** Where the block that is being read goes on. */
   private int at;
@@ -59,7 +53,7 @@ final class HeaderDecoder {
       if (first < 0) {
         out.add(entry(integer(block, to, 7)));
       } else if (first >= 0x40) {
-        HeaderField field = literal(block, to, integer(block, to, 6), true);
+        HeaderField field = literal(block, to, integer(block, to, 6), true, out);
         insert(field);
         out.add(field);
       } else if (first >= 0x20) {
@@ -70,54 +64,43 @@ final class HeaderDecoder {
     }
   }
 
-  /** Reads a field that no table keeps. Its value stays in the block, unless it is in code. */
+  /** Reads a field that no table keeps. */
   private void passing(byte[] block, int to, int nameIndex, ReceivedHeaders out)
       throws Http2Exception {
-    if (nameIndex == 0 || at == to || block[at] < 0) {
-      out.add(literal(block, to, nameIndex, false));
-      return;
+    if (nameIndex == 0) {
+      out.add(literal(block, to, nameIndex, false, out));
+    } else {
+      out.add(entry(nameIndex), text(block, to, out));
     }
-    HeaderField named = entry(nameIndex);
-    int length = skipString(block, to);
-    out.add(named, block, at - length, length);
   }
 
-  /** Returns the length of the string, which then ends at {@link #at}. */
-  private int skipString(byte[] block, int to) throws Http2Exception {
+  /** A name that is kept is interned, so that a search finds the very constant that it asks for. */
+  private HeaderField literal(
+      byte[] block, int to, int nameIndex, boolean kept, ReceivedHeaders out)
+      throws Http2Exception {
+    if (nameIndex != 0) {
+      HeaderField named = entry(nameIndex);
+      return new HeaderField(named.name(), named.kind(), text(block, to, out));
+    }
+    String name = text(block, to, out).toString();
+    return new HeaderField(kept ? name.intern() : name, Kind.of(name), text(block, to, out));
+  }
+
+  private LentText text(byte[] block, int to, ReceivedHeaders out) throws Http2Exception {
+    int start = at;
     int length = integer(block, to, 7);
     if (length > to - at) {
       throw malformed("a string passes the end of its block");
     }
     at += length;
-    return length;
-  }
-
-  /** A name that is kept is interned, so that a search finds the very constant that it asks for. */
-  private HeaderField literal(byte[] block, int to, int nameIndex, boolean kept)
-      throws Http2Exception {
-    if (nameIndex != 0) {
-      HeaderField named = entry(nameIndex);
-      return new HeaderField(named.name(), named.kind(), string(block, to));
+    LentText text =
+        block[start] >= 0
+            ? out.lend(block, at - length, length)
+            : out.lendDecoded(block, at - length, length);
+    if (text == null) {
+      throw malformed("a string is not in Huffman code");
     }
-    String name = string(block, to);
-    return new HeaderField(kept ? name.intern() : name, Kind.of(name), string(block, to));
-  }
-
-  /**
-   * The constructor that takes a character set is too large to inline, and several times dearer.
-   */
-  @SuppressWarnings("deprecation")
-  private String string(byte[] block, int to) throws Http2Exception {
-    int start = at;
-    int length = skipString(block, to);
-    if (block[start] >= 0) {
-      return new String(block, 0, at - length, length);
-    }
-    if (huffman == null) {
-      huffman = new DefaultHttp2HeadersDecoder(false, Integer.MAX_VALUE);
-    }
-    ByteBuf field = Unpooled.buffer(1 + at - start).writeBytes(LITERAL_FIELD);
-    return onlyField(huffman, field.writeBytes(block, start, at - start)).getValue().toString();
+    return text;
   }
 
   /** Reads up to 28 bits beyond the prefix, which is more than any index or length may be. */
@@ -182,20 +165,12 @@ final class HeaderDecoder {
   private static HeaderField staticEntry(int index) {
     try {
       ByteBuf indexed = Unpooled.wrappedBuffer(new byte[] {(byte) (0x80 | index)});
-      var field = onlyField(new DefaultHttp2HeadersDecoder(false), indexed);
+      var field = new DefaultHttp2HeadersDecoder(false).decodeHeaders(0, indexed).iterator().next();
       String name = field.getKey().toString().intern();
-      return new HeaderField(name, Kind.of(name), field.getValue().toString().intern());
+      String value = field.getValue().toString().intern();
+      return new HeaderField(name, Kind.of(name), value, true, HeaderField.bytes(name, value));
     } catch (Http2Exception e) {
       throw new IllegalStateException("Netty lacks entry " + index + " of the static table", e);
-    }
-  }
-
-  private static Map.Entry<CharSequence, CharSequence> onlyField(
-      Http2HeadersDecoder decoder, ByteBuf block) throws Http2Exception {
-    try {
-      return decoder.decodeHeaders(0, block).iterator().next();
-    } finally {
-      block.release();
     }
   }
 }

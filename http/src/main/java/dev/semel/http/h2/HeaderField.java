@@ -1,5 +1,6 @@
 package dev.semel.http.h2;
 
+import dev.semel.http.LentText;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -42,8 +43,8 @@ record HeaderField(String name, Kind kind, String value, boolean valid, int byte
     }
   }
 
-  HeaderField(String name, Kind kind, String value) {
-    this(name, kind, value, isValid(value), bytes(name, value));
+  HeaderField(String name, Kind kind, LentText value) {
+    this(name, kind, value.toString(), isValid(value), bytes(name, value));
   }
 
   static int bytes(String name, CharSequence value) {
@@ -51,8 +52,10 @@ record HeaderField(String name, Kind kind, String value, boolean valid, int byte
   }
 
   /** Goes eight bytes at a time while none is a control character, as nearly none is. */
-  static boolean isValid(byte[] bytes, int from, int to) {
-    int at = from;
+  static boolean isValid(LentText text) {
+    byte[] bytes = text.array();
+    int at = text.offset();
+    int to = at + text.length();
     for (; at < to && at + Long.BYTES <= bytes.length; at += Long.BYTES) {
       long word = (long) WORDS.get(bytes, at);
       long controls = (word - ('\r' + 1) * EACH_BYTE) & ~word & (EACH_BYTE << 7);
@@ -62,20 +65,7 @@ record HeaderField(String name, Kind kind, String value, boolean valid, int byte
       }
     }
     for (; at < to; at++) {
-      if (isForbidden(bytes[at])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isForbidden(int character) {
-    return character == 0 || character == '\r' || character == '\n';
-  }
-
-  private static boolean isValid(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (isForbidden(text.charAt(i))) {
+      if (bytes[at] == 0 || bytes[at] == '\r' || bytes[at] == '\n') {
         return false;
       }
     }

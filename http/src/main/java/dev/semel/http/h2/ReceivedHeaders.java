@@ -34,12 +34,15 @@ public final class ReceivedHeaders {
 
   private final LentText[] texts =
       Stream.generate(LentText::new).limit(16).toArray(LentText[]::new);
+  private final byte[] decoded = new byte[2048];
   private int lentTexts;
+  private int decodedBytes;
   private int pathBytes;
 
   void start() {
     fields.clear();
     lentTexts = 0;
+    decodedBytes = 0;
     pathBytes = 0;
     method = null;
     path = null;
@@ -54,14 +57,26 @@ public final class ReceivedHeaders {
     add(field, field.value(), field.valid(), field.bytes());
   }
 
-  /** Adds a field that has the name of {@code named}, and whose value lies in the block. */
-  void add(HeaderField named, byte[] block, int offset, int length) {
-    LentText value = lentTexts < texts.length ? texts[lentTexts++] : new LentText();
-    add(
-        named,
-        value.pointAt(block, offset, length),
-        HeaderField.isValid(block, offset, offset + length),
-        named.name().length() + length + HeaderField.OVERHEAD_BYTES);
+  /** Adds a field that has the name of {@code named}. */
+  void add(HeaderField named, LentText value) {
+    add(named, value, HeaderField.isValid(value), HeaderField.bytes(named.name(), value));
+  }
+
+  /** A text that is valid until the next block. */
+  LentText lend(byte[] block, int offset, int length) {
+    LentText text = lentTexts < texts.length ? texts[lentTexts++] : new LentText();
+    return text.pointAt(block, offset, length);
+  }
+
+  /** The same for a text in Huffman code, or null if that is malformed. */
+  @Nullable LentText lendDecoded(byte[] block, int offset, int length) {
+    int most = Huffman.mostBytes(length);
+    boolean fits = most <= decoded.length - decodedBytes;
+    byte[] out = fits ? decoded : new byte[most];
+    int start = fits ? decodedBytes : 0;
+    int end = Huffman.decode(block, offset, offset + length, out, start);
+    decodedBytes = fits ? Math.max(start, end) : decodedBytes;
+    return end < 0 ? null : lend(out, start, end - start);
   }
 
   private void add(HeaderField named, CharSequence value, boolean valid, int size) {
