@@ -71,7 +71,7 @@ final class AuditChecks {
                   .getOrDefault(shopper, List.of())
                   .forEach(record -> take(shopperAudit, record));
               shopperAudit.matchEarlyCalls();
-              dealt.forEach(byShopper -> byShopper.get(shopper).forEach(shopperAudit::onAccepted));
+              dealt.forEach(byShopper -> shopperAudit.onAccepted(byShopper.get(shopper)));
             });
   }
 

@@ -100,6 +100,14 @@ final class AuditedOrder {
     return Objects.requireNonNull(cancel).command;
   }
 
+  /** Reads its objects, and returns any number that depends on them. */
+  long touch() {
+    return number
+        + accepted
+        + (place.answered() ? 1 : 0)
+        + (laterCalls == null ? 0 : laterCalls[0]);
+  }
+
   /** Notes a call that a service accepted. Calls count by kind, whatever their effect IDs. */
   void accept(LedgerRecord call, Violations violations) {
     int action = bit(call.action());

@@ -25,6 +25,8 @@ import java.util.Objects;
  * and dropping each as it finishes. A call that comes after that is a violation.
  */
 final class ShopperAudit {
+  private static final int CALLS_READ_AHEAD = 128;
+
   private record Pending(Sent sent, int floor) {}
 
   private final Violations violations;
@@ -42,6 +44,10 @@ final class ShopperAudit {
   private long highestSequence;
   private long ordersOwingCalls;
   private long slackMicros;
+
+  /** Nothing reads it. It keeps the compiler from removing the reads that fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   ShopperAudit(Violations violations, KeyCheck keys, Timeline timeline) {
     this.violations = violations;
@@ -108,9 +114,19 @@ final class ShopperAudit {
     }
   }
 
-  void onAccepted(LedgerRecord call) {
-    timeline.called(call.arrivedMicros());
-    match(call);
+  /** The orders of some calls are first read in a row, so that their cache misses overlap. */
+  void onAccepted(List<LedgerRecord> calls) {
+    for (int from = 0; from < calls.size(); from += CALLS_READ_AHEAD) {
+      int to = Math.min(calls.size(), from + CALLS_READ_AHEAD);
+      for (int i = from; i < to; i++) {
+        AuditedOrder order = orders.get(calls.get(i).order());
+        touched += order == null ? 0 : order.touch();
+      }
+      for (int i = from; i < to; i++) {
+        timeline.called(calls.get(i).arrivedMicros());
+        match(calls.get(i));
+      }
+    }
   }
 
   /** Call after a page of the history, which may have had the placements that calls wait for. */
