@@ -228,14 +228,14 @@ class TlsTest extends Loopback {
         .send(post(new byte[100_000]), WAIT);
   }
 
-  private static X509Bundle authority() throws Exception {
+  static X509Bundle authority() throws Exception {
     return new CertificateBuilder()
         .subject("CN=authority")
         .setIsCertificateAuthority(true)
         .buildSelfSigned();
   }
 
-  private static Tls issued(X509Bundle authority, String address) throws Exception {
+  static Tls issued(X509Bundle authority, String address) throws Exception {
     X509Bundle own =
         new CertificateBuilder()
             .subject("CN=server")

@@ -30,7 +30,6 @@ import dev.semel.server.apps.Applications;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +54,8 @@ import org.jspecify.annotations.Nullable;
  * counted instead. For each line of input it runs one slice, and prints an order's µs, allocated
  * bytes, logged bytes and reads of the store; its µs in starting calls, their replies and ticks;
  * and the reads that another thread made, which show hand-offs. With {@code -DthirdParty=true},
- * payment and courier take idempotency keys.
+ * payment and courier take idempotency keys. With {@code -Dbackup=FOLDER}, its last line has an
+ * order's {@link BackupCounts}.
  */
 final class PrimaryCost {
   private static final int GROUPS = 4;
@@ -65,6 +65,7 @@ final class PrimaryCost {
   private static final int WARM_UP_TURNS =
       Integer.getInteger("warm-up-millis", 36_000) / TURN_MILLIS;
   private static final int SLICE_TURNS = 180 / TURN_MILLIS;
+  private static final @Nullable String BACKUP = System.getProperty("backup");
   private static final String BASE_64 =
       "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
@@ -88,7 +89,7 @@ final class PrimaryCost {
   private long storeReads;
   private long readsOffTheLoop;
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws Exception {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
     try (Applications apps = new Applications(_ -> {})) {
       List<Destination> destinations =
@@ -104,6 +105,15 @@ final class PrimaryCost {
       cost.slice(WARM_UP_TURNS, false);
       while (System.in.read() >= 0) {
         System.out.println(cost.slice(SLICE_TURNS, true));
+      }
+      if (BACKUP != null) {
+        var logs = cost.groups.stream().map(group -> group.log).toList();
+        BackupCounts backup = BackupCounts.of(logs, Path.of(BACKUP));
+        System.out.printf(
+            "backup %d %d %d%n",
+            backup.sentBytes() / cost.placed,
+            backup.allocatedBytes() / cost.placed,
+            backup.storedBytes() / cost.placed);
       }
     }
   }
@@ -196,6 +206,10 @@ final class PrimaryCost {
   /** One primary and all that surrounds it. An entry commits in the turn after its own. */
   private final class Group implements PrimaryLog, PrimaryPorts, Sender, Rows {
     final GroupEngine primary;
+
+    /** For a backup: the entries, in the parts between checkpoints. */
+    final List<List<Entry>> log = new ArrayList<>();
+
     private long lastOp;
     private long commit;
     private long round;
@@ -218,6 +232,7 @@ final class PrimaryCost {
       }
       if (turn % (4_000 / TURN_MILLIS) == 0) {
         primary.onCheckpoint(commit);
+        log.add(new ArrayList<>());
       }
     }
 
@@ -319,6 +334,9 @@ final class PrimaryCost {
     @Override
     public long append(byte[] body) {
       loggedBytes += body.length;
+      if (BACKUP != null) {
+        log.getLast().add(new Entry(lastOp + 1, 1, 1, Entry.Kind.DECISIONS, body).chainedTo(1));
+      }
       return ++lastOp;
     }
 
