@@ -24,6 +24,11 @@ public interface Disk {
   /** Exactly {@code length} bytes, all of which lie inside the file. */
   byte[] read(String name, long offset, int length) throws IOException;
 
+  /** The same, into an array from the index {@code at} on. */
+  default void read(String name, long offset, byte[] into, int at, int length) throws IOException {
+    System.arraycopy(read(name, offset, length), 0, into, at, length);
+  }
+
   /** Like {@link #read}, but gives null where that would wait for the disk, or fail. */
   default byte @Nullable [] readCached(String name, long offset, int length) {
     return null;

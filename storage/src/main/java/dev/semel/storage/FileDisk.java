@@ -150,7 +150,14 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public byte[] read(String name, long offset, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(length);
+    byte[] bytes = new byte[length];
+    read(name, offset, bytes, 0, length);
+    return bytes;
+  }
+
+  @Override
+  public void read(String name, long offset, byte[] into, int at, int length) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(into).slice(at, length);
     while (buffer.position() < length) {
       // The JDK reads through a native buffer of the same size, and each thread keeps its largest.
       buffer.limit(Math.min(length, buffer.position() + READ_BYTES));
@@ -162,7 +169,6 @@ public final class FileDisk implements Disk, Closeable {
             }
           });
     }
-    return buffer.array();
   }
 
   @Override

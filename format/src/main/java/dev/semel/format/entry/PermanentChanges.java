@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class PermanentChanges {
   private static final int OBJECT_BYTES = 96;
 
-  /** A row's last change, and whether its first one found it absent. */
-  private record Net(Change change, boolean wasAbsent) {}
+  private final Map<RowKey, Change> changes = new LinkedHashMap<>();
 
-  private final Map<RowKey, Net> changes = new LinkedHashMap<>();
+  /** The rows that their first change found absent. */
+  private final Set<RowKey> wereAbsent = new HashSet<>();
 
   /** The keys in tables that are loaded whole, so that a new primary need not search for them. */
   private final Set<RowKey> ofSmallTables = new HashSet<>();
@@ -44,20 +44,18 @@ final class PermanentChanges {
   private void set(byte[] key, byte @Nullable [] value, boolean isAbsent) {
     Change change = new Change(key, value, Row.PERMANENT);
     RowKey rowKey = new RowKey(key);
-    changes.compute(
-        rowKey,
-        (_, before) -> {
-          heapBytes += bytesOf(change) - (before == null ? 0 : bytesOf(before.change));
-          return new Net(change, before == null ? isAbsent : before.wasAbsent);
-        });
+    Change before = changes.put(rowKey, change);
+    heapBytes += bytesOf(change) - (before == null ? 0 : bytesOf(before));
+    if (before == null && isAbsent) {
+      wereAbsent.add(rowKey);
+    }
     if (SystemTable.isLoadedWhole(key)) {
       ofSmallTables.add(rowKey);
     }
   }
 
   @Nullable Change find(byte[] key) {
-    Net net = changes.get(new RowKey(key));
-    return net == null ? null : net.change;
+    return changes.get(new RowKey(key));
   }
 
   /**
@@ -66,21 +64,21 @@ final class PermanentChanges {
    */
   List<Change> forStore() {
     List<Change> needed = new ArrayList<>(changes.size());
-    for (Net net : changes.values()) {
-      if (!net.wasAbsent || net.change.value() != null) {
-        needed.add(net.change);
-      }
-    }
-
+    changes.forEach(
+        (key, change) -> {
+          if (change.value() != null || !wereAbsent.contains(key)) {
+            needed.add(change);
+          }
+        });
     return needed;
   }
 
   /** Shows the changes to the rows whose keys start with a prefix, in no order. */
   void forEach(byte[] prefix, Consumer<Change> action) {
     changes.forEach(
-        (key, net) -> {
+        (key, change) -> {
           if (key.startsWith(prefix)) {
-            action.accept(net.change);
+            action.accept(change);
           }
         });
   }
@@ -90,7 +88,7 @@ final class PermanentChanges {
     SortedMap<RowKey, Row> rows = new TreeMap<>();
     stored.forEach(row -> rows.put(new RowKey(row.key()), row));
     for (RowKey key : ofSmallTables) {
-      byte[] value = requireNonNull(changes.get(key)).change.value();
+      byte[] value = requireNonNull(changes.get(key)).value();
       if (value == null) {
         rows.remove(key);
       } else if (key.startsWith(prefix)) {

@@ -112,11 +112,23 @@ public final class BlockFolder implements FileBytes {
 
   @Override
   public byte[] read(BlockFile file, int offset, int length) {
+    return read(file, name -> disk.read(name, offset, length));
+  }
+
+  @Override
+  public void read(BlockFile file, int offset, byte[] into, int at, int length) {
+    var _ = read(file, name -> {
+      disk.read(name, offset, into, at, length);
+      return into;
+    });
+  }
+
+  private static byte[] read(BlockFile file, SyncedReads.Read<byte[]> read) {
     return call(
         () -> {
           try {
             return SyncedReads.read(
-                "the state store's file ", file.name(), name -> disk.read(name, offset, length));
+                "the state store's file ", file.name(), read);
           } catch (NoSuchFileException | EOFException lost) {
             throw damage(file, "is missing or cut short");
           }

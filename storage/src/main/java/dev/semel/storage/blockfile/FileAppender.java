@@ -87,13 +87,15 @@ public final class FileAppender {
 
   /** Makes the frames durable, with the index after them. */
   public IndexedFile seal() {
-    byte[] sorted = index.sorted();
-    BlockFile file = describe(sorted.length);
-    for (int at = 0, length; at < sorted.length; at += length) {
-      length = Math.min(PIECE_BYTES - buffer().size(), sorted.length - at);
-      buffer().raw(sorted, at, length);
+    ByteWriter sorted = folder.takeBuffer();
+    index.writeSorted(sorted);
+    BlockFile file = describe(sorted.size());
+    for (int at = 0, length; at < sorted.size(); at += length) {
+      length = Math.min(PIECE_BYTES - buffer().size(), sorted.size() - at);
+      buffer().raw(sorted.array(), at, length);
       writePiece();
     }
+    folder.giveBack(sorted);
     return new IndexedFile(file, new SortedIndex(folder, file));
   }
 

@@ -12,4 +12,9 @@ public interface FileBytes {
   }
 
   byte[] read(BlockFile file, int offset, int length);
+
+  /** The same, into an array from the index {@code at} on. */
+  default void read(BlockFile file, int offset, byte[] into, int at, int length) {
+    System.arraycopy(read(file, offset, length), 0, into, at, length);
+  }
 }

@@ -80,12 +80,8 @@ public record Frame(
         payloadLength);
   }
 
-  long[] hashes() {
-    long[] hashes = new long[keyCount];
-    for (int i = 0; i < keyCount; i++) {
-      hashes[i] = ShortHash.read(array, payloadOffset - (keyCount - i) * ShortHash.BYTES);
-    }
-    return hashes;
+  long hash(int index) {
+    return ShortHash.read(array, payloadOffset - (keyCount - index) * ShortHash.BYTES);
   }
 
   public byte[] payload() {

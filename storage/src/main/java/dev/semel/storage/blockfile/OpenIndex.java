@@ -2,8 +2,12 @@ package dev.semel.storage.blockfile;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import dev.semel.base.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -17,11 +21,24 @@ public final class OpenIndex implements FileIndex {
 
   private static final VarHandle CELLS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int FIRST_CELLS = 32;
+  private static final int MOST_IN_A_PIECE = 2048;
+
+  /** The arrays in which a thread sorts. They are as large as the largest index, and are kept. */
+  private static final class Scratch {
+    long[] entries = new long[0];
+    long[] sorted = new long[0];
+    int[] ends = new int[0];
+  }
+
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
   /** Zero in an empty cell. */
   private volatile long[] cells = new long[FIRST_CELLS];
 
-  private final LongArrayList superseded = new LongArrayList();
+  /** In pieces, so that growing copies nothing. */
+  private final List<LongArrayList> superseded = new ArrayList<>();
+
+  private int supersededCount;
 
   // An event loop reads these without the monitor, which a thread of low priority may hold.
   private volatile int[] frameOffsets = new int[FIRST_CELLS];
@@ -56,20 +73,30 @@ public final class OpenIndex implements FileIndex {
     offsets[frames++] = offset;
     frameOffsets = offsets;
     long[] table = tableFor(keys + frame.keyCount());
-    long[] hashes = frame.hashes();
-    for (long hash : hashes) {
-      prefetched += table[ShortHash.slot(hash, table.length)];
+    long sum = 0;
+    for (int i = 0; i < frame.keyCount(); i++) {
+      sum += table[ShortHash.slot(frame.hash(i), table.length)];
     }
-    for (long hash : hashes) {
+    prefetched = sum;
+    for (int i = 0; i < frame.keyCount(); i++) {
+      long hash = frame.hash(i);
       long entry = hash << Character.SIZE | frames;
       int at = slotOf(hash, table);
       if (table[at] == 0) {
         keys++;
       } else if (table[at] != entry) {
-        superseded.add(table[at]);
+        supersede(table[at]);
       }
       CELLS.setRelease(table, at, entry);
     }
+  }
+
+  private void supersede(long entry) {
+    if (superseded.isEmpty() || superseded.getLast().size() == superseded.getLast().elements().length) {
+      superseded.add(new LongArrayList(Math.clamp(supersededCount, FIRST_CELLS, MOST_IN_A_PIECE)));
+    }
+    superseded.getLast().add(entry);
+    supersededCount++;
   }
 
   public synchronized int keys() {
@@ -77,13 +104,13 @@ public final class OpenIndex implements FileIndex {
   }
 
   public synchronized long heapBytes() {
-    return (long) (cells.length + superseded.elements().length) * Long.BYTES
+    return (long) (cells.length + supersededCount) * Long.BYTES
         + (long) frameOffsets.length * Integer.BYTES
         + dictionary.length;
   }
 
   synchronized int entries() {
-    return keys + superseded.size();
+    return keys + supersededCount;
   }
 
   synchronized int frames() {
@@ -116,10 +143,12 @@ public final class OpenIndex implements FileIndex {
       return offsetOf(last);
     }
     synchronized (this) {
-      for (int i = superseded.size() - 1; i >= 0; i--) {
-        long entry = superseded.getLong(i);
-        if (hashOf(entry) == hash && offsetOf(entry) < limit) {
-          return offsetOf(entry);
+      for (LongArrayList piece : superseded.reversed()) {
+        for (int i = piece.size() - 1; i >= 0; i--) {
+          long entry = piece.getLong(i);
+          if (hashOf(entry) == hash && offsetOf(entry) < limit) {
+            return offsetOf(entry);
+          }
         }
       }
       return ABSENT;
@@ -128,7 +157,7 @@ public final class OpenIndex implements FileIndex {
 
   @Override
   public synchronized void forEachBetween(long leastHash, long greatestHash, IntConsumer offsets) {
-    for (long entry : allEntries()) {
+    for (long entry : copyEntries(new long[entries()])) {
       if (hashOf(entry) >= leastHash && hashOf(entry) <= greatestHash) {
         offsets.accept(offsetOf(entry));
       }
@@ -140,32 +169,35 @@ public final class OpenIndex implements FileIndex {
     return dictionaries;
   }
 
-  /** The bytes of the file's {@link SortedIndex}. */
-  public synchronized byte[] sorted() {
-    long[] entries = sort(allEntries());
-    int[] offsets = new int[entries.length];
-    for (int i = 0; i < entries.length; i++) {
-      offsets[i] = offsetOf(entries[i]);
-      entries[i] = hashOf(entries[i]);
-    }
-    return SortedIndex.encode(entries, offsets, dictionaries);
+  /** Writes the file's {@link SortedIndex}. */
+  synchronized void writeSorted(ByteWriter out) {
+    Scratch scratch = SCRATCH.get();
+    int count = entries();
+    scratch.entries = copyEntries(LongArrays.grow(scratch.entries, count, 0));
+    long[] sorted = sort(scratch, count);
+    SortedIndex.write(count, i -> hashOf(sorted[i]), i -> offsetOf(sorted[i]), dictionaries, out);
   }
 
   /** Hashes are spread evenly, so dealing them out by their first bits leaves little to compare. */
-  private static long[] sort(long[] entries) {
-    int bits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(entries.length / 2), 1, 16);
-    int[] ends = new int[(1 << bits) + 1];
-    for (long entry : entries) {
-      ends[pileOf(entry, bits) + 1]++;
+  private static long[] sort(Scratch scratch, int count) {
+    int bits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(count / 2), 1, 16);
+    int piles = 1 << bits;
+    scratch.ends = IntArrays.grow(scratch.ends, piles + 1, 0);
+    scratch.sorted = LongArrays.grow(scratch.sorted, count, 0);
+    long[] entries = scratch.entries;
+    int[] ends = scratch.ends;
+    long[] sorted = scratch.sorted;
+    Arrays.fill(ends, 0, piles + 1, 0);
+    for (int i = 0; i < count; i++) {
+      ends[pileOf(entries[i], bits) + 1]++;
     }
-    for (int pile = 1; pile < ends.length; pile++) {
+    for (int pile = 1; pile <= piles; pile++) {
       ends[pile] += ends[pile - 1];
     }
-    long[] sorted = new long[entries.length];
-    for (long entry : entries) {
-      sorted[ends[pileOf(entry, bits)]++] = entry;
+    for (int i = 0; i < count; i++) {
+      sorted[ends[pileOf(entries[i], bits)]++] = entries[i];
     }
-    for (int from = 0, until; from < sorted.length; from = until) {
+    for (int from = 0, until; from < count; from = until) {
       until = ends[pileOf(sorted[from], bits)];
       Arrays.sort(sorted, from, until);
     }
@@ -176,11 +208,16 @@ public final class OpenIndex implements FileIndex {
     return (int) ((entry ^ Long.MIN_VALUE) >>> -bits);
   }
 
-  private long[] allEntries() {
-    long[] entries = superseded.toArray(new long[entries()]);
+  /** Fills the start of an array, and returns it. */
+  private long[] copyEntries(long[] entries) {
+    int count = 0;
+    for (LongArrayList piece : superseded) {
+      piece.getElements(0, entries, count, piece.size());
+      count += piece.size();
+    }
     long[] table = cells;
     // An empty cell is copied too, and then overwritten, which saves a branch that often misses.
-    for (int at = 0, count = superseded.size(); count < entries.length; at++) {
+    for (int at = 0, all = entries(); count < all; at++) {
       entries[count] = table[at];
       count += (int) ((table[at] | -table[at]) >>> 63);
     }

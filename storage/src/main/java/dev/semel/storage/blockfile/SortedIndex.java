@@ -3,7 +3,10 @@ package dev.semel.storage.blockfile;
 import dev.semel.base.ByteReader;
 import dev.semel.storage.ChecksummedFile;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import dev.semel.base.ByteWriter;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ public final class SortedIndex implements FileIndex {
   private static final int COUNTS_BYTES = 2 * Integer.BYTES;
 
   /** A scan reads this many pages at a time. */
-  private static final int SCAN_PAGES = 128;
+  private static final int SCAN_PAGES = 32;
 
   /** A run of entries in an array. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -64,27 +67,29 @@ public final class SortedIndex implements FileIndex {
     this.file = file;
   }
 
-  public static byte[] encode(long[] hashes, int[] offsets, int[] dictionaries) {
-    int pages = pagesFor(hashes.length);
-    int summaryBytes = (int) summaryBytes(hashes.length, dictionaries.length);
-    ByteBuffer out =
-        ByteBuffer.allocate(summaryBytes + hashes.length * ENTRY_BYTES + pages * Integer.BYTES);
-    out.putInt(hashes.length).putInt(dictionaries.length);
+  /** Writes so many entries, which are sorted. */
+  static void write(
+      int count,
+      IntToLongFunction hashes,
+      IntUnaryOperator offsets,
+      int[] dictionaries,
+      ByteWriter out) {
+    int start = out.size();
+    out.int32(count).int32(dictionaries.length);
     for (int offset : dictionaries) {
-      out.putInt(offset);
+      out.int32(offset);
     }
-    for (int first = 0; first < hashes.length; first += PAGE_ENTRIES) {
-      put(hashes[first], offsets[first], out);
+    for (int first = 0; first < count; first += PAGE_ENTRIES) {
+      put(hashes.applyAsLong(first), offsets.applyAsInt(first), out);
     }
-    putChecksum(0, out);
-    for (int first = 0; first < hashes.length; first += PAGE_ENTRIES) {
-      int start = out.position();
-      for (int i = first; i < Math.min(first + PAGE_ENTRIES, hashes.length); i++) {
-        put(hashes[i], offsets[i], out);
+    putChecksum(start, out);
+    for (int first = 0; first < count; first += PAGE_ENTRIES) {
+      start = out.size();
+      for (int i = first; i < Math.min(first + PAGE_ENTRIES, count); i++) {
+        put(hashes.applyAsLong(i), offsets.applyAsInt(i), out);
       }
       putChecksum(start, out);
     }
-    return out.array();
   }
 
   @Override
@@ -94,7 +99,8 @@ public final class SortedIndex implements FileIndex {
     if (number < 0) {
       return ABSENT;
     }
-    Entries page = page(readPages(files, summary, number, 1), 0);
+    byte[] bytes = files.read(file, offsetOf(summary, number), bytesOf(summary, number, 1));
+    Entries page = page(bytes, 0, bytes.length);
     int index = page.lastBefore(hash, limit);
     return index >= 0 && page.hash(index) == hash ? page.offset(index) : ABSENT;
   }
@@ -120,11 +126,8 @@ public final class SortedIndex implements FileIndex {
     return summary(folder).dictionaries;
   }
 
-  /**
-   * Gives the different hashes of each page. It reads the whole index from the disk, and so checks
-   * it.
-   */
-  public void forEachPage(Consumer<long[]> action) {
+  /** Gives its different hashes. It reads the whole index from the disk, and so checks it. */
+  public void forEachHash(LongConsumer action) {
     Summary summary = readSummary(folder);
     long[] previous = {Long.MIN_VALUE};
     scan(
@@ -132,35 +135,38 @@ public final class SortedIndex implements FileIndex {
         0,
         summary.firsts.count,
         page -> {
-          long[] hashes = new long[page.count];
-          int count = 0;
           for (int i = 0; i < page.count; i++) {
             long hash = page.hash(i);
-            hashes[count] = hash;
-            count += hash == previous[0] ? 0 : 1;
+            if (hash != previous[0]) {
+              action.accept(hash);
+            }
             previous[0] = hash;
           }
-          action.accept(Arrays.copyOf(hashes, count));
         });
   }
 
   private void scan(Summary summary, int fromPage, int untilPage, Consumer<Entries> action) {
+    byte[] pages = new byte[Math.clamp(untilPage - fromPage, 0, SCAN_PAGES) * PAGE_BYTES];
     for (int first = fromPage; first < untilPage; first += SCAN_PAGES) {
-      byte[] pages = readPages(folder, summary, first, Math.min(SCAN_PAGES, untilPage - first));
-      for (int start = 0; start < pages.length; start += PAGE_BYTES) {
-        action.accept(page(pages, start));
+      int length = bytesOf(summary, first, Math.min(SCAN_PAGES, untilPage - first));
+      folder.read(file, offsetOf(summary, first), pages, 0, length);
+      for (int start = 0; start < length; start += PAGE_BYTES) {
+        action.accept(page(pages, start, length));
       }
     }
   }
 
-  private byte[] readPages(FileBytes files, Summary summary, int first, int count) {
-    int entries = Math.min(count * PAGE_ENTRIES, summary.entries - first * PAGE_ENTRIES);
-    int offset = file.length() + summary.bytes + first * PAGE_BYTES;
-    return files.read(file, offset, entries * ENTRY_BYTES + count * Integer.BYTES);
+  private int offsetOf(Summary summary, int page) {
+    return file.length() + summary.bytes + page * PAGE_BYTES;
   }
 
-  private Entries page(byte[] pages, int start) {
-    int bytes = Math.min(PAGE_BYTES, pages.length - start);
+  private static int bytesOf(Summary summary, int firstPage, int count) {
+    int entries = Math.min(count * PAGE_ENTRIES, summary.entries - firstPage * PAGE_ENTRIES);
+    return entries * ENTRY_BYTES + count * Integer.BYTES;
+  }
+
+  private Entries page(byte[] pages, int start, int end) {
+    int bytes = Math.min(PAGE_BYTES, end - start);
     check(pages, start, bytes);
     return new Entries(pages, start, (bytes - Integer.BYTES) / ENTRY_BYTES);
   }
@@ -201,13 +207,12 @@ public final class SortedIndex implements FileIndex {
     }
   }
 
-  private static void put(long hash, int offset, ByteBuffer out) {
-    out.putLong(hash << Character.SIZE | offset >>> Byte.SIZE).put((byte) offset);
+  private static void put(long hash, int offset, ByteWriter out) {
+    out.int64(hash << Character.SIZE | offset >>> Byte.SIZE).int8(offset);
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer is one that encode allocated.
-  private static void putChecksum(int start, ByteBuffer out) {
-    out.putInt(ChecksummedFile.checksum(out.array(), start, out.position() - start));
+  private static void putChecksum(int start, ByteWriter out) {
+    out.int32(ChecksummedFile.checksum(out.array(), start, out.size() - start));
   }
 
   private static long summaryBytes(int entries, int dictionaries) {

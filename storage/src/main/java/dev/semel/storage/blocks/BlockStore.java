@@ -470,7 +470,7 @@ public final class BlockStore implements StateStore {
         frames.next();
       }
       if (file.isSealed()) {
-        new SortedIndex(folder, file).forEachPage(_ -> {});
+        new SortedIndex(folder, file).forEachHash(_ -> {});
       }
     } finally {
       folder.release(List.of(file));

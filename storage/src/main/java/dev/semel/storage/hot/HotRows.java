@@ -134,7 +134,7 @@ public final class HotRows {
     // A disk that is nearly full gets rows only in compressed form.
     int room =
         folder.freeBytes() < 8L * logBytes ? 0 : logBytes - (log == null ? 0 : log.file().length());
-    ByteWriter out = new ByteWriter(Math.clamp(64L * changes.size(), 0, logBytes));
+    ByteWriter out = folder.takeBuffer();
     List<Change> ordered = new ArrayList<>();
     TransientRow transientRow = files.transientRow();
     for (Change change : changes) {
@@ -167,6 +167,7 @@ public final class HotRows {
     }
     ordered.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
     if (out.size() == 0) {
+      folder.giveBack(out);
       return new Next(new HotRows(log, transientRow, tagMask), ordered, () -> {});
     }
     RowLog before = log == null ? new RowLog(newFile(folder), new RowLogIndex(0, tagMask)) : log;
@@ -175,7 +176,10 @@ public final class HotRows {
     return new Next(
         new HotRows(new RowLog(longer, index), transientRow, tagMask),
         ordered,
-        () -> index.add(new RowBytes(out.array()), out.size(), before.file().length()));
+        () -> {
+          index.add(new RowBytes(out.array()), out.size(), before.file().length());
+          folder.giveBack(out);
+        });
   }
 
   private static boolean fits(long copiedBytes, BlockFolder folder) {

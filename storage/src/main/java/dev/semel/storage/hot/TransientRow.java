@@ -73,7 +73,7 @@ public record TransientRow(BlockFile file, List<BlockFile> sources) {
         BlockFile source = sources.get(in.varint32());
         int offset = in.varint32();
         length = in.varint32();
-        System.arraycopy(files.read(source, offset, length), 0, value, at, length);
+        files.read(source, offset, value, at, length);
         at += length;
       }
     }
