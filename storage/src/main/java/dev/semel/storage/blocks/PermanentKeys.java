@@ -1,6 +1,7 @@
 package dev.semel.storage.blocks;
 
 import dev.semel.rows.Change;
+import dev.semel.rows.Row;
 import dev.semel.storage.OrderedStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class PermanentKeys {
 
   private final PermanentRows rows;
 
-  /** Has every permanent key of the group's present generation, if it is not null. */
+  /** Has every {@linkplain #isFiltered filtered} key of the group's present generation, if it is not null. */
   private volatile @Nullable KeyFilter filter;
 
   // Guarded by this.
@@ -41,7 +42,15 @@ final class PermanentKeys {
   /** Read the group's state first, and check afterwards that it is still the same. */
   boolean mayContain(byte[] key) {
     KeyFilter present = filter;
-    return present == null || present.mayContain(KeyFilter.hash(key));
+    return present == null || !isFiltered(key) || present.mayContain(KeyFilter.hash(key));
+  }
+
+  /**
+   * The rows that sort before applications' hold the group's effects. Few are read by key, and they
+   * come and go all the time, which would keep a small filter nearly full.
+   */
+  private static boolean isFiltered(byte[] key) {
+    return key.length > 0 && Byte.toUnsignedInt(key[0]) >= Row.APPLICATION;
   }
 
   /** The heap that the filter takes, and that the next one would if its keys have been counted. */
@@ -68,7 +77,7 @@ final class PermanentKeys {
     int count = 0;
     for (Change change : changes) {
       hashes[count] = KeyFilter.hash(change.key());
-      count += change.value() == null ? 0 : 1;
+      count += change.value() != null && isFiltered(change.key()) ? 1 : 0;
     }
     addTo(filter, hashes, count);
     addTo(building, hashes, count);

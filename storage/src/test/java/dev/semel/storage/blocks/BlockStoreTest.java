@@ -200,6 +200,22 @@ class BlockStoreTest {
   }
 
   @Test
+  void pagesOfEffectsSendNoAbsentKeyToTheOrderedStore() throws Exception {
+    StoreRig rig = filled(1);
+    rig.maintain();
+    List<Change> pages =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Change(new byte[] {1, (byte) i}, new byte[1], Row.PERMANENT))
+            .toList();
+    rig.store.write(0, Model.checkpoint(2), new GroupChanges(pages, List.of(), 0));
+    assertThat(pages).allMatch(page -> rig.store.rows(0).get(page.key()) != null);
+
+    rig.peeks = 0;
+    assertThat(coldPeeks(rig, 0)).isZero();
+    assertThat(rig.peeks).isLessThan(5);
+  }
+
+  @Test
   void aKeyFilterIsNotBuiltWhileItWouldExceedTheBudget() throws Exception {
     StoreRig rig = new StoreRig(FILE_BYTES, KeyFilter.bytesFor(1_000));
     writePermanent(rig, 1, 0, 2_000, key(0));
