@@ -324,6 +324,11 @@ public final class Engine {
     return failing;
   }
 
+  /** From any thread: whether the node's primaries wait for a checkpoint to free their memory. */
+  public boolean hasSpentItsMemory() {
+    return memory.isSpent();
+  }
+
   /** What the node's primaries hold of their memory now. */
   long memoryBytes() {
     return memory.usedBytes();

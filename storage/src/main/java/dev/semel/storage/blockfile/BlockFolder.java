@@ -117,18 +117,20 @@ public final class BlockFolder implements FileBytes {
 
   @Override
   public void read(BlockFile file, int offset, byte[] into, int at, int length) {
-    var _ = read(file, name -> {
-      disk.read(name, offset, into, at, length);
-      return into;
-    });
+    var _ =
+        read(
+            file,
+            name -> {
+              disk.read(name, offset, into, at, length);
+              return into;
+            });
   }
 
   private static byte[] read(BlockFile file, SyncedReads.Read<byte[]> read) {
     return call(
         () -> {
           try {
-            return SyncedReads.read(
-                "the state store's file ", file.name(), read);
+            return SyncedReads.read("the state store's file ", file.name(), read);
           } catch (NoSuchFileException | EOFException lost) {
             throw damage(file, "is missing or cut short");
           }

@@ -1,14 +1,14 @@
 package dev.semel.storage.blockfile;
 
+import dev.semel.base.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import dev.semel.base.ByteWriter;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
@@ -92,7 +92,8 @@ public final class OpenIndex implements FileIndex {
   }
 
   private void supersede(long entry) {
-    if (superseded.isEmpty() || superseded.getLast().size() == superseded.getLast().elements().length) {
+    if (superseded.isEmpty()
+        || superseded.getLast().size() == superseded.getLast().elements().length) {
       superseded.add(new LongArrayList(Math.clamp(supersededCount, FIRST_CELLS, MOST_IN_A_PIECE)));
     }
     superseded.getLast().add(entry);

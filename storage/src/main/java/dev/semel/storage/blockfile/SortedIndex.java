@@ -1,14 +1,14 @@
 package dev.semel.storage.blockfile;
 
 import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import dev.semel.storage.ChecksummedFile;
 import java.nio.ByteBuffer;
-import dev.semel.base.ByteWriter;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -27,7 +27,10 @@ final class PermanentKeys {
 
   private final PermanentRows rows;
 
-  /** Has every {@linkplain #isFiltered filtered} key of the group's present generation, if it is not null. */
+  /**
+   * Has every {@linkplain #isFiltered filtered} key of the group's present generation, if it is not
+   * null.
+   */
   private volatile @Nullable KeyFilter filter;
 
   // Guarded by this.
