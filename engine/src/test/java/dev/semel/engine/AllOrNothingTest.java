@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static dev.semel.engine.CommandsTest.problem;
 import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
@@ -92,6 +93,27 @@ class AllOrNothingTest {
     }
     assertThat(group.services.get("pay").actions).isEmpty();
     assertThat(List.of(has("a"), has("b"))).containsExactly(true, false);
+  }
+
+  @Test
+  void aTransactionThatOutlivesItsRunShowsNothingOfALaterOne() {
+    List<Transaction> kept = new ArrayList<>();
+    app.run(kept::add);
+    List<Throwable> met = new ArrayList<>();
+    app.run(
+        tx -> {
+          tx.put("a", 1);
+          met.add(catchThrowable(() -> kept.getFirst().get("a", Integer.class)));
+          met.add(catchThrowable(() -> kept.getFirst().put("a", 2)));
+          met.add(catchThrowable(() -> kept.getFirst().names("", null, 10)));
+          met.add(catchThrowable(() -> kept.getFirst().purge()));
+          met.add(catchThrowable(() -> kept.getFirst().unschedule("a")));
+          met.add(catchThrowable(() -> kept.getFirst().cancel("a")));
+        });
+    assertThat(met)
+        .hasSize(6)
+        .allSatisfy(it -> assertThat(it).hasMessageContaining("has returned"));
+    assertThat(app.read("a")).isEqualTo("1");
   }
 
   @Test

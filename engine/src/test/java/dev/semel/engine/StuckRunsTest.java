@@ -15,6 +15,8 @@ import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +107,39 @@ class StuckRunsTest {
     group.primary.close();
 
     assertThat(stuck).isCompleted();
+  }
+
+  @Test
+  void oneThatWakesDuringALaterRunChangesNothingOfIt() throws Exception {
+    CompletableFuture<Void> isStuck = new CompletableFuture<>();
+    CompletableFuture<Void> wakes = new CompletableFuture<>();
+    group.submit(
+        app.command(
+            tx -> {
+              add(tx, 1);
+              stick(tx);
+              isStuck.complete(null);
+              wakes.join();
+              tx.put("sum", 666);
+              return 0;
+            }));
+    var abandoned = CompletableFuture.supplyAsync(() -> ThreadAbandoned.ends(group.primary::flush));
+    isStuck.get(1, TimeUnit.MINUTES);
+
+    var later =
+        group.submit(
+            app.command(
+                "bob",
+                tx -> {
+                  add(tx, 5);
+                  wakes.complete(null);
+                  assertThat(abandoned.join()).isTrue();
+                  return sum(tx);
+                }));
+    group.drain();
+
+    assertThat(body(later.getNow(null))).isEqualTo("5");
+    assertThat(body(group.ask(app.query("bob", (records, _) -> sum(records))))).isEqualTo("5");
   }
 
   /** Does what the watchdog does to a stuck run, and then wakes. */

@@ -9,7 +9,8 @@ import java.util.Arrays;
 /**
  * Compresses blocks. A block and its tail are one zstd frame that is flushed between the two, so
  * the tail can refer to the block's rows, and the block can be read without the tail. Only data
- * from below feature level 6 has dictionaries.
+ * from below feature level 6 has dictionaries. From level 12, most of an entry's blocks are {@link
+ * Lz} instead, with the same two parts.
  */
 public final class BlockCompressor {
   /** The lowest that codes literals. Lower ones save time, but cost an eighth more disk. */
@@ -53,11 +54,29 @@ public final class BlockCompressor {
   /** The one with no dictionary. */
   public static final BlockCompressor PLAIN = new BlockCompressor(NO_DICTIONARY);
 
+  private static final BlockCompressor WITH_LZ = new BlockCompressor(NO_DICTIONARY, true);
+  private static final ThreadLocal<LzEncoder> LZ = ThreadLocal.withInitial(LzEncoder::new);
+
   private final byte[] dictionary;
+  private final boolean usesLz;
 
   /** The dictionary may be empty. */
   public BlockCompressor(byte[] dictionary) {
+    this(dictionary, false);
+  }
+
+  private BlockCompressor(byte[] dictionary, boolean usesLz) {
     this.dictionary = dictionary;
+    this.usesLz = usesLz;
+  }
+
+  /** What takes its place where every reader has feature level 12. */
+  public BlockCompressor withLz() {
+    return dictionary.length == 0 ? WITH_LZ : this;
+  }
+
+  public boolean usesLz() {
+    return usesLz;
   }
 
   public byte[] dictionary() {
@@ -75,23 +94,39 @@ public final class BlockCompressor {
    */
   void compress(ByteWriter rows, ByteWriter tail, ByteWriter out) {
     int plainBytes = rows.size() + tail.size();
-    if (plainBytes >= LEAST_BYTES) {
-      Workspace space = WORKSPACE.get();
-      if (!Arrays.equals(space.dictionary, dictionary)) {
-        space.context.loadDict(dictionary);
-      }
-      space.dictionary = dictionary;
-      space.context.setLevel(plainBytes < LEAST_CODED_BYTES ? UNCODED_LEVEL : LEVEL);
-      space.context.setPledgedSrcSize(plainBytes);
-      // Rows are only flushed even if no tail follows, so that every payload is read alike.
-      int split = rows.size() == 0 ? 0 : feed(space, rows, EndDirective.FLUSH, 0);
-      int end = feed(space, tail, EndDirective.END, split);
-      if (end < plainBytes) {
-        part(rows.size(), true, space.frame, 0, split, out);
-        tail(tail.size(), true, space.frame, split, end - split, out);
-        return;
-      }
+    if (plainBytes < LEAST_BYTES) {
+      writeAsTheyAre(rows, tail, out);
+      return;
     }
+    LzEncoder lz = usesLz ? LZ.get() : null;
+    if (lz != null && lz.tryEncode(rows, tail)) {
+      writeSmaller(rows, tail, lz.coded(), lz.split(), lz.size(), out);
+      return;
+    }
+    Workspace space = WORKSPACE.get();
+    if (!Arrays.equals(space.dictionary, dictionary)) {
+      space.context.loadDict(dictionary);
+    }
+    space.dictionary = dictionary;
+    space.context.setLevel(plainBytes < LEAST_CODED_BYTES ? UNCODED_LEVEL : LEVEL);
+    space.context.setPledgedSrcSize(plainBytes);
+    // Rows are only flushed even if no tail follows, so that every payload is read alike.
+    int split = rows.size() == 0 ? 0 : feed(space, rows, EndDirective.FLUSH, 0);
+    int end = feed(space, tail, EndDirective.END, split);
+    writeSmaller(rows, tail, space.frame, split, end, out);
+  }
+
+  private static void writeSmaller(
+      ByteWriter rows, ByteWriter tail, byte[] coded, int split, int end, ByteWriter out) {
+    if (end < rows.size() + tail.size()) {
+      part(rows.size(), true, coded, 0, split, out);
+      tail(tail.size(), true, coded, split, end - split, out);
+    } else {
+      writeAsTheyAre(rows, tail, out);
+    }
+  }
+
+  private static void writeAsTheyAre(ByteWriter rows, ByteWriter tail, ByteWriter out) {
     part(rows.size(), false, rows.array(), 0, rows.size(), out);
     tail(tail.size(), false, tail.array(), 0, tail.size(), out);
   }

@@ -42,9 +42,15 @@ public final class BlockReader implements AutoCloseable {
       }
       return part;
     }
+
+    /** Only for the first part of a block that is not empty. */
+    boolean isLz(byte[] bytes) {
+      return Lz.isMark(bytes[offset]);
+    }
   }
 
   private final ZstdDecompressCtx context = new ZstdDecompressCtx().setMagicless(true);
+  private final LzDecoder lz = new LzDecoder();
   private byte[] loaded = new byte[0];
   private byte[] frame = new byte[0];
   private byte[] plain = new byte[0];
@@ -64,9 +70,12 @@ public final class BlockReader implements AutoCloseable {
   public BlockReader open(byte[] dictionary, byte[] bytes, int offset, int length) {
     Part rows = Part.of(bytes, offset, length);
     plainBytes = rows.plainBytes;
-    plain = reserve(plain, plainBytes);
+    plain = reserve(plain, plainBytes + Lz.SLACK_BYTES);
     if (!rows.compressed) {
       System.arraycopy(bytes, rows.offset, plain, 0, plainBytes);
+    } else if (plainBytes > 0 && rows.isLz(bytes)) {
+      lz.begin(plainBytes);
+      lz.decodePart(bytes, rows.offset, rows.length, plain, 0, plainBytes);
     } else if (plainBytes > 0) {
       decompress(dictionary, bytes, rows, END_OF_FRAME, 0, END_OF_FRAME.length);
     }
@@ -111,8 +120,14 @@ public final class BlockReader implements AutoCloseable {
       return Arrays.copyOfRange(bytes, tail.offset, tail.offset + tail.length);
     }
     plainBytes = rows.plainBytes + tail.plainBytes;
-    plain = reserve(plain, plainBytes);
-    decompress(block.dictionary(), bytes, rows, bytes, tail.offset, tail.length);
+    plain = reserve(plain, plainBytes + Lz.SLACK_BYTES);
+    if (plainBytes > 0 && (rows.plainBytes > 0 ? rows : tail).isLz(bytes)) {
+      lz.begin(plainBytes);
+      lz.decodePart(bytes, rows.offset, rows.length, plain, 0, rows.plainBytes);
+      lz.decodePart(bytes, tail.offset, tail.length, plain, rows.plainBytes, plainBytes);
+    } else {
+      decompress(block.dictionary(), bytes, rows, bytes, tail.offset, tail.length);
+    }
     byte[] copy = Arrays.copyOfRange(plain, rows.plainBytes, plainBytes);
     plainBytes = 0;
     return copy;

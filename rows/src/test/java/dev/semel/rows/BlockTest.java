@@ -46,9 +46,11 @@ class BlockTest {
   @Test
   void rowsAndTailsOfAnySizeComeBack() {
     int[] sizes = {0, 1, 40, 300, 32 << 10, (128 << 10) - 6, 128 << 10, 900_000};
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 6; round++) {
       if (round == 2) {
         compressor = new BlockCompressor(bytes(500, true));
+      } else if (round == 4) {
+        compressor = BlockCompressor.PLAIN.withLz();
       }
       for (int valueBytes : sizes) {
         for (int tailBytes : sizes) {

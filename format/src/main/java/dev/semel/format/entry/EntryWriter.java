@@ -39,6 +39,9 @@ public final class EntryWriter implements Version1.Target {
    */
   private static final int LEAST_COMPRESSED_STEPS = 256;
 
+  /** From level 12 unpacking costs no set-up, so they need only be long enough to repeat much. */
+  private static final int LEAST_LZ_STEPS = 160;
+
   private static final byte[] NO_KEY = new byte[0];
 
   private final BlockWriter noRows;
@@ -67,8 +70,8 @@ public final class EntryWriter implements Version1.Target {
   public EntryWriter(GroupMetadata metadata, RowHash rowHash) {
     noRows = new BlockWriter(rowHash);
     nextCompressor = new BlockCompressor(metadata.dictionary);
-    blocks = new OpenBlocks(rowHash, nextCompressor);
     featureLevel = metadata.featureLevel;
+    blocks = new OpenBlocks(rowHash, compressorOfNext());
     time = metadata.time;
     loggedCommandId = metadata.lastCommandId;
     metadata.destinations.forEach(destination -> issued.add(destination.sequences().issued()));
@@ -241,15 +244,22 @@ public final class EntryWriter implements Version1.Target {
     } else {
       body.varint(steps.size() + 1L).raw(steps.array(), 0, steps.size());
     }
-    blocks.seal(body, nextCompressor);
+    blocks.seal(body, compressorOfNext());
     steps.truncate(0);
     answeredBytes = 0;
     lastPermanentKey = NO_KEY;
     return body.toArray();
   }
 
+  private BlockCompressor compressorOfNext() {
+    return featureLevel >= FeatureLevel.FEWER_CHOICES ? nextCompressor.withLz() : nextCompressor;
+  }
+
   private boolean compressesSteps() {
-    return steps.size() > Math.max(LEAST_COMPRESSED_STEPS, blocks.plainBytes() / 4);
+    return steps.size()
+        > (blocks.compressor().usesLz()
+            ? LEAST_LZ_STEPS
+            : Math.max(LEAST_COMPRESSED_STEPS, blocks.plainBytes() / 4));
   }
 
   @Override
