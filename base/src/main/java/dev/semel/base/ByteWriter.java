@@ -53,6 +53,9 @@ public final class ByteWriter {
 
   /** Seven bits a byte, low bits first. A negative value takes ten bytes. */
   public ByteWriter varint(long value) {
+    if ((value & ~0x7FL) == 0) {
+      return int8((int) value);
+    }
     reserve(varintBytes(value));
     long rest = value;
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -75,15 +78,32 @@ public final class ByteWriter {
     int start = size;
     int length = value.length();
     varint(length).reserve(length);
-    int allBits = 0;
-    for (int i = 0; i < length; i++) {
-      allBits |= value.charAt(i);
-      array[size + i] = (byte) value.charAt(i);
-    }
-    // Most text is ASCII, which thus needs no array of its own.
-    boolean isAscii = allBits < 0x80;
+    boolean isAscii = Ascii.tryCopy(value, array, size);
     size = isAscii ? size + length : start;
     return isAscii ? this : bytes(value.getBytes(UTF_8));
+  }
+
+  /** The characters alone, which must be ASCII. */
+  public ByteWriter ascii(String text) {
+    reserve(text.length());
+    Invariant.check(Ascii.tryCopyLatin1(text, array, size), "the text is ASCII");
+    size += text.length();
+    return this;
+  }
+
+  /** A number that is not negative, as decimal digits. */
+  public ByteWriter decimal(long value) {
+    int digits = 1;
+    for (long rest = value / 10; rest > 0; rest /= 10) {
+      digits++;
+    }
+    reserve(digits);
+    size += digits;
+    long rest = value;
+    for (int at = size - 1; at >= size - digits; at--, rest /= 10) {
+      array[at] = (byte) ('0' + rest % 10);
+    }
+    return this;
   }
 
   /** The bytes alone. */

@@ -2,6 +2,7 @@ package dev.semel.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.Ascii;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import java.util.Arrays;
@@ -22,8 +23,9 @@ public record AppKey(String app, String key, byte[] prefix) {
   private static final byte[] MAP_PREFIX = prefixOf(MAP_APP);
 
   public static AppKey of(String app, String key) {
-    ByteWriter prefix = new ByteWriter().int8(RowKey.APP_KEY).text(app).text(key);
-    return new AppKey(app, key, prefix.toArray());
+    int usualBytes = 3 + app.length() + key.length();
+    ByteWriter out = new ByteWriter(usualBytes).int8(RowKey.APP_KEY).text(app).text(key);
+    return new AppKey(app, key, out.size() == out.array().length ? out.array() : out.toArray());
   }
 
   public static AppKey parse(byte[] prefix) {
@@ -105,10 +107,13 @@ public record AppKey(String app, String key, byte[] prefix) {
   }
 
   private byte[] row(byte kind, String name) {
-    byte[] text = name.getBytes(UTF_8);
-    byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + text.length);
+    byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + name.length());
     bytes[prefix.length] = kind;
-    System.arraycopy(text, 0, bytes, prefix.length + 1, text.length);
+    if (!Ascii.tryCopy(name, bytes, prefix.length + 1)) {
+      byte[] text = name.getBytes(UTF_8);
+      bytes = Arrays.copyOf(bytes, prefix.length + 1 + text.length);
+      System.arraycopy(text, 0, bytes, prefix.length + 1, text.length);
+    }
     return bytes;
   }
 }

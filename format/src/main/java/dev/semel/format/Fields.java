@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.function.Consumer;
 
 /**
  * The optional fields of a stored value, so that a new feature needs a tag and no new layout. They
@@ -41,11 +39,24 @@ public final class Fields<F extends Fields.Field> {
     return (Fields<F>) NONE;
   }
 
-  /** Costs less than adding a field to none. The tag and the length must each be below 128. */
-  public static <F extends Field> Fields<F> of(F field, int length, Consumer<ByteBuffer> value) {
-    ByteBuffer out = ByteBuffer.allocate(2 + length).put((byte) field.tag()).put((byte) length);
-    value.accept(out);
-    return new Fields<>(out.array(), 1 << field.tag());
+  /** Makes one set of fields after another, which costs less than adding each to none. */
+  public static final class Builder<F extends Field> {
+    private final ByteWriter out = new ByteWriter();
+    private int tags;
+
+    /** Returns where the caller must write so many bytes, at least one. Tags must ascend. */
+    public ByteWriter add(F field, int length) {
+      tags |= 1 << field.tag();
+      return out.varint(field.tag()).varint(length);
+    }
+
+    /** Returns the fields that were added since the last call. */
+    public Fields<F> build() {
+      Fields<F> fields = tags == 0 ? none() : new Fields<>(out.toArray(), tags);
+      out.truncate(0);
+      tags = 0;
+      return fields;
+    }
   }
 
   public boolean isEmpty() {

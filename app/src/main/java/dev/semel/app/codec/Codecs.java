@@ -53,6 +53,9 @@ public final class Codecs {
     }
   }
 
+  /** Most sets are small, and are read only to be written again. */
+  private static final int FIRST_SET_CAPACITY = 4;
+
   private static final ClassValue<Vetted> BY_CLASS =
       new ClassValue<>() {
         @Override
@@ -200,7 +203,7 @@ public final class Codecs {
       return writeReply(value);
     }
     try {
-      JsonOutput out = new JsonOutput(true);
+      JsonOutput out = JsonOutput.begin(true);
       BY_CLASS.get(value.getClass()).codec.write(value, out);
       byte[] json = out.toArray();
       return out.mayLackAValue ? orFromAccessors(json, value) : json;
@@ -346,7 +349,9 @@ public final class Codecs {
           type.isTypeOrSubTypeOf(Set.class) && !element.isEnum() && Scalars.of(element) == null;
       if (raw == List.class || raw == Set.class) {
         return Containers.readable(
-            elements, mayClash, raw == List.class ? ArrayList::new : LinkedHashSet::new);
+            elements,
+            mayClash,
+            raw == List.class ? ArrayList::new : () -> new LinkedHashSet<>(FIRST_SET_CAPACITY));
       }
       return type.isMapLikeType() ? map(type, elements) : Containers.collection(elements, mayClash);
     } else if (raw == Object.class || raw == Number.class) {

@@ -186,7 +186,8 @@ final class Containers {
   }
 
   private static void requireOnlyElements(Object container) {
-    if (IS_SORTED.get(container.getClass())
+    if (container.getClass() != ArrayList.class
+        && IS_SORTED.get(container.getClass())
         && (container instanceof SortedSet<?> set
                 ? set.comparator()
                 : ((SortedMap<?, ?>) container).comparator())

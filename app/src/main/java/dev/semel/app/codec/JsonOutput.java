@@ -1,11 +1,10 @@
 package dev.semel.app.codec;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.semel.app.json.Regions;
 import dev.semel.app.json.WriterNotes;
+import dev.semel.base.Ascii;
 import dev.semel.base.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
@@ -28,20 +28,21 @@ final class JsonOutput {
   private static final int MOST_SPARE_BYTES = 64 << 10;
   private static final byte[] NO_BYTES = new byte[0];
 
-  /** A thread's last buffer. A document takes it away, since another may begin before it ends. */
+  /** A thread's last one. A document takes it away, since another may begin before it ends. */
   private static final class Spare {
-    byte[] bytes = NO_BYTES;
+    @Nullable JsonOutput output;
   }
 
   private static final ThreadLocal<Spare> SPARE = ThreadLocal.withInitial(Spare::new);
 
-  private final boolean isRecord;
+  private final Spare spare;
+  private boolean isRecord;
 
   /** Whether it is for {@code put}, so that another jar may change it and write it back. */
-  final boolean isStored;
+  boolean isStored;
 
   /** The record classes that the document may not hold, each with why. */
-  final Map<Class<?>, String> refused;
+  Map<Class<?>, String> refused = Map.of();
 
   /** Whether it has a null, or a boolean in another shape, that a command's input may refuse. */
   boolean mayLackAValue;
@@ -50,29 +51,38 @@ final class JsonOutput {
   boolean omitsGetters;
   Set<Integer> renames = Set.of();
 
-  private final Spare spare = SPARE.get();
-  private byte[] bytes = spare.bytes;
+  private byte[] bytes = NO_BYTES;
   private int size;
   private int depth;
 
-  JsonOutput(boolean isRecord) {
-    this(isRecord, false, Map.of());
+  private JsonOutput(Spare spare) {
+    this.spare = spare;
   }
 
-  private JsonOutput(boolean isRecord, boolean isStored, Map<Class<?>, String> refused) {
-    this.isStored = isStored;
-    this.isRecord = isRecord;
-    this.refused = refused;
-    spare.bytes = NO_BYTES;
+  /** Begins a document. Once that has ended, this object is valid until the thread's next. */
+  static JsonOutput begin(boolean isRecord) {
+    Spare spare = SPARE.get();
+    JsonOutput out = spare.output == null ? new JsonOutput(spare) : spare.output;
+    spare.output = null;
+    out.isRecord = isRecord;
+    out.isStored = false;
+    out.mayLackAValue = false;
+    out.omitsGetters = false;
+    out.size = 0;
+    out.depth = 0;
+    return out;
   }
 
   static JsonOutput toStore(Map<Class<?>, String> refused) {
-    return new JsonOutput(true, true, refused);
+    JsonOutput out = begin(true);
+    out.isStored = true;
+    out.refused = refused;
+    return out;
   }
 
   /** A field's name with its quotes and colon, for {@link #token(Token)}. */
   static Token encodeName(String name) {
-    JsonOutput out = new JsonOutput(false);
+    JsonOutput out = begin(false);
     out.name(name);
     return new Token(Arrays.copyOf(out.bytes, out.size));
   }
@@ -89,7 +99,8 @@ final class JsonOutput {
       bytes[size++ - 1] = ' ';
     }
     if (!renames.isEmpty()) {
-      byte[] noted = WriterNotes.appendRenames(toArray(), renames);
+      byte[] noted = WriterNotes.appendRenames(Arrays.copyOf(bytes, size - 1), renames);
+      release();
       into.raw(noted, 0, noted.length);
       return noted.length;
     }
@@ -99,7 +110,9 @@ final class JsonOutput {
   }
 
   private void release() {
-    spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
+    refused = Map.of();
+    renames = Set.of();
+    spare.output = bytes.length <= MOST_SPARE_BYTES ? this : null;
   }
 
   /** Call it for each value that may be a time. Only a reader of the same class gets a region. */
@@ -187,7 +200,7 @@ final class JsonOutput {
   }
 
   void text(String text) {
-    makeRoom(text.length() + 2);
+    makeRoom(text.length() + 2 + Long.BYTES);
     bytes[size++] = '"';
     for (int from = copyPlainStart(text); from < text.length(); from += CHARS_AT_ONCE) {
       encode(text, from, Math.min(text.length(), from + CHARS_AT_ONCE));
@@ -198,14 +211,11 @@ final class JsonOutput {
 
   /** Copies characters up to the first that needs more than its own byte, and counts them. */
   private int copyPlainStart(String text) {
-    byte[] latin1 = text.getBytes(ISO_8859_1);
-    System.arraycopy(latin1, 0, bytes, size, latin1.length);
-    bytes[size + latin1.length] = '"';
-    // The JDK puts a question mark in the place of any character beyond Latin-1.
-    int count = -1;
-    do {
-      count = Words.endOfPlainText(bytes, size + count + 1, '?') - size;
-    } while (count < latin1.length && text.charAt(count) == '?');
+    if (!Ascii.tryCopyLatin1(text, bytes, size)) {
+      return 0;
+    }
+    bytes[size + text.length()] = '"';
+    int count = Words.endOfPlainText(bytes, size) - size;
     size += count;
     return count;
   }

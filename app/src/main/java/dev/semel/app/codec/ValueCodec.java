@@ -31,7 +31,7 @@ interface ValueCodec {
   }
 
   default byte[] toJson(@Nullable Object value, boolean isRecord) {
-    JsonOutput out = new JsonOutput(isRecord);
+    JsonOutput out = JsonOutput.begin(isRecord);
     writeOrNull(value, out);
     return out.toArray();
   }

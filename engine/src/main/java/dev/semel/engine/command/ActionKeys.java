@@ -65,6 +65,7 @@ final class ActionKeys {
   }
 
   private final PendingState pending;
+  private final Outbox outbox;
   private final List<Emitted> effects;
   private final List<Decision.TimerChange<RowRef>> timers;
   private final Lineage chain;
@@ -97,6 +98,7 @@ final class ActionKeys {
     earlier = chain.earlier();
     int calls = 0;
     this.pending = pending;
+    this.outbox = outbox;
     this.timerRoots = timerRoots;
     effects = decision.effects();
     timers = decision.timers();
@@ -182,7 +184,7 @@ final class ActionKeys {
       long earlierCommandId,
       long keptSeconds,
       long nowSeconds) {
-    ByteWriter out = new ByteWriter(64 + recordKey.length).int8(COMMAND).int64(secret);
+    ByteWriter out = Digests.newHead().int8(COMMAND).int64(secret);
     out.int64(fingerprint.first()).varint(earlierCommandId);
     out.varint(keptSeconds).varint(nowSeconds / Math.max(1, keptSeconds));
     return root(out.bytes(recordKey));
@@ -194,7 +196,7 @@ final class ActionKeys {
    */
   static Lineage rootOfTimer(long secret, AppKey appKey, byte[] id, StoredTimer timer) {
     boolean byName = timer.root() < 0;
-    return root(new ByteWriter(32 + id.length)
+    return root(Digests.newHead()
             .int8(byName ? TIMER_BY_NAME : TIMER)
             .int64(secret)
             .int64(timer.root())
@@ -223,7 +225,7 @@ final class ActionKeys {
    * as it does a call's.
    */
   static Lineage rootOfMessage(long sendersRoot, long call, boolean forked) {
-    return root(new ByteWriter().int8(MESSAGE).int64(sendersRoot).int64(call))
+    return root(Digests.newHead().int8(MESSAGE).int64(sendersRoot).int64(call))
         .with(forked, NO_HASHES, Lineage.NO_CALL);
   }
 
@@ -253,10 +255,10 @@ final class ActionKeys {
   }
 
   /**
-   * Writes the counts, and returns each effect's fields. A count is stored as a record is, so it
-   * outlasts its bucket for as long as a handler of its chain is waiting.
+   * Writes the counts. A count is stored as a record is, so it outlasts its bucket for as long as a
+   * handler of its chain is waiting.
    */
-  List<Fields<EffectField>> commit(long bucket) {
+  void commit() {
     for (Count count : counts) {
       if (count.row != null) {
         byte[] stored = pending.read(count.row);
@@ -264,21 +266,24 @@ final class ActionKeys {
         if (live != null) {
           live.onCountRowWritten();
         }
+        long bucket = outbox.watermark().bucketOfRetention();
         pending.write(
             count.row, new ByteWriter(16).varint(count.next + count.inThisRun).toArray(), bucket);
       }
     }
-    List<Fields<EffectField>> fields = new ArrayList<>(effects.size());
-    for (int i = 0; i < effects.size(); i++) {
-      Count count = countOf[i];
-      boolean hasHandler = effects.get(i).intent().hasHandler();
-      long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
-      fields.add(
-          count == null && !hasHandler
-              ? Fields.none()
-              : chain.with(forked, hasHandler ? earlier : NO_HASHES, call).toFields());
+  }
+
+  /**
+   * Adds an effect's lineage, if it needs one. Call it once for each, in order, after {@link
+   * #commit}.
+   */
+  void addLineage(int index, Fields.Builder<EffectField> fields) {
+    Count count = countOf[index];
+    boolean hasHandler = effects.get(index).intent().hasHandler();
+    long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
+    if (count != null || hasHandler) {
+      chain.addTo(fields, forked, hasHandler ? earlier : NO_HASHES, call);
     }
-    return fields;
   }
 
   private Count count(long hash) {
@@ -307,7 +312,7 @@ final class ActionKeys {
    */
   private static long hashOfCall(
       Lineage chain, boolean followsOutcome, String destination, String path, byte[] body) {
-    ByteWriter out = new ByteWriter(64).int64(chain.rootHigh()).int32(chain.rootLow());
+    ByteWriter out = Digests.newHead().int64(chain.rootHigh()).int32(chain.rootLow());
     out.bool(followsOutcome).text(destination).text(path);
     return Digests.sha256(out, chain.forked() ? body : NOTHING).getLong() | Long.MIN_VALUE;
   }

@@ -79,18 +79,12 @@ record DecisionWriter(
     for (int i = 0; i < rowHashes.length; i++) {
       rowHashes[i] = pending.expect(decision.records().get(i).row());
     }
-    List<Fields<EffectField>> fields = keys.commit(outbox.watermark().bucketOfRetention());
+    keys.commit();
     writeTimers(run);
     FollowOns followOns = run.followOns();
-    for (int i = 0; i < fields.size(); i++) {
+    for (int i = 0; i < decision.effects().size(); i++) {
       Emitted effect = decision.effects().get(i);
-      Fields<EffectField> own = run.withOrigin(fields.get(i));
-      if (kept.isWholeKey() && !run.followsUnknownNames()) {
-        own = own.with(EffectField.MANY_NAMES, 1);
-      }
-      if (effect.intent().hasHandler()) {
-        own = own.with(EffectField.KEPT, kept.encode());
-      }
+      Fields<EffectField> own = run.fieldsOf(i, kept);
       EffectRow row =
           new EffectRow(
               commandId, run.appKey(), effect.intent(), EffectProgress.PLAIN, Nonce.NONE, 0, own);

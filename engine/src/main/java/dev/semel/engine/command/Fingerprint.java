@@ -2,7 +2,6 @@ package dev.semel.engine.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
@@ -42,8 +41,8 @@ record Fingerprint(long first, OptionalLong second) {
   }
 
   static Fingerprint of(String name, byte[] body) {
-    byte[] head = head(name);
-    ByteBuffer hash = Digests.sha256(new ByteWriter(head.length).raw(head, 0, head.length), body);
+    byte[] text = name.getBytes(UTF_8);
+    ByteBuffer hash = Digests.sha256(Digests.newHead().raw(text, 0, text.length).int8(0), body);
     return new Fingerprint(hash.getLong(), OptionalLong.of(hash.getLong()));
   }
 

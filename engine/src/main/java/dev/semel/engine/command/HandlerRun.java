@@ -59,6 +59,7 @@ final class HandlerRun implements RunOwner<RowRef> {
   private final Function<Worker, WorkerRuns> workers;
   private final RunRows rows;
   private final Decision<RowRef> decision = new Decision<>();
+  private final Fields.Builder<EffectField> ownFields = new Fields.Builder<>();
   private final List<EmittedCall> calls = new ArrayList<>();
 
   /** Whether the run has ended after it was left behind. No other follows such a run. */
@@ -313,8 +314,25 @@ final class HandlerRun implements RunOwner<RowRef> {
     return calls;
   }
 
+  /**
+   * The fields of its next effect, whose keys must have been committed.
+   *
+   * @param kept what an effect with a handler keeps
+   */
+  Fields<EffectField> fieldsOf(int index, KeptNames kept) {
+    requireNonNull(keys).addLineage(index, ownFields);
+    byte[] names = kept.encode();
+    if (decision.effects().get(index).intent().hasHandler() && names.length > 0) {
+      ownFields.add(EffectField.KEPT, names.length).raw(names, 0, names.length);
+    }
+    Fields<EffectField> fields = withOrigin(ownFields.build());
+    return kept.isWholeKey() && !followsUnknownNames()
+        ? fields.with(EffectField.MANY_NAMES, 1)
+        : fields;
+  }
+
   /** Adds to an effect's fields what began its chain, unless that was a client. */
-  Fields<EffectField> withOrigin(Fields<EffectField> own) {
+  private Fields<EffectField> withOrigin(Fields<EffectField> own) {
     Fields<EffectField> fields =
         restartMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, restartMillis);
     fields = trace.isEmpty() ? fields : fields.with(EffectField.TRACE, trace);

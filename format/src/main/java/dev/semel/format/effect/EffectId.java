@@ -1,5 +1,6 @@
 package dev.semel.format.effect;
 
+import dev.semel.base.ByteWriter;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +32,15 @@ public record EffectId(long cluster, int group, int destination, long sequence) 
   /** The text of an ID up to its sequence, with the last dash. */
   public static String prefix(long cluster, int group, int destination) {
     return HexFormat.of().toHexDigits(cluster, 12) + '-' + group + '-' + destination + '-';
+  }
+
+  /** Appends what {@link #toString} gives, with no string between. */
+  public ByteWriter writeText(ByteWriter out) {
+    for (int shift = 44; shift >= 0; shift -= 4) {
+      out.int8(HexFormat.of().toLowHexDigit((int) (cluster >> shift)));
+    }
+    out.int8('-').decimal(group).int8('-').decimal(destination);
+    return out.int8('-').decimal(sequence);
   }
 
   @Override

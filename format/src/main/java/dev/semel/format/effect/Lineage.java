@@ -1,5 +1,6 @@
 package dev.semel.format.effect;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import java.nio.ByteBuffer;
@@ -44,19 +45,22 @@ public record Lineage(long rootHigh, int rootLow, boolean forked, long[] earlier
   }
 
   public Fields<EffectField> toFields() {
-    return Fields.of(
-        EffectField.LINEAGE,
-        ROOT_BYTES + Long.BYTES * (earlier.length + (call == NO_CALL ? 0 : 1)),
-        this::writeTo);
+    Fields.Builder<EffectField> fields = new Fields.Builder<>();
+    addTo(fields, forked, earlier, call);
+    return fields.build();
   }
 
-  private void writeTo(ByteBuffer out) {
-    out.putLong(rootHigh).putInt(rootLow).put((byte) (earlier.length << 1 | (forked ? 1 : 0)));
-    for (long hash : earlier) {
-      out.putLong(hash);
+  /** Adds the field of {@link #with} these parts. It is an effect's first. */
+  public void addTo(
+      Fields.Builder<EffectField> fields, boolean hasForked, long[] hashes, long ownCall) {
+    int length = ROOT_BYTES + Long.BYTES * (hashes.length + (ownCall == NO_CALL ? 0 : 1));
+    ByteWriter out = fields.add(EffectField.LINEAGE, length);
+    out.int64(rootHigh).int32(rootLow).int8(hashes.length << 1 | (hasForked ? 1 : 0));
+    for (long hash : hashes) {
+      out.int64(hash);
     }
-    if (call != NO_CALL) {
-      out.putLong(call);
+    if (ownCall != NO_CALL) {
+      out.int64(ownCall);
     }
   }
 

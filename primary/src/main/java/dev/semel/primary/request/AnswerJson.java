@@ -2,6 +2,7 @@ package dev.semel.primary.request;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.EffectId;
 import java.util.Arrays;
 import java.util.List;
@@ -13,20 +14,23 @@ import java.util.List;
 final class AnswerJson {
   private static final byte[] NULL = "null".getBytes(US_ASCII);
   private static final byte[] END = "}\n".getBytes(US_ASCII);
+  private static final ThreadLocal<ByteWriter> HEAD = ThreadLocal.withInitial(ByteWriter::new);
 
   private AnswerJson() {}
 
   static byte[] encode(int group, long view, long op, List<EffectId> effects, byte[] body) {
-    StringBuilder text = new StringBuilder(96 + 40 * effects.size());
-    text.append("{\"group\":").append(group).append(",\"view\":").append(view);
-    text.append(",\"op\":").append(op).append(",\"effects\":[");
+    ByteWriter out = HEAD.get();
+    out.truncate(0);
+    out.ascii("{\"group\":").decimal(group).ascii(",\"view\":").decimal(view);
+    out.ascii(",\"op\":").decimal(op).ascii(",\"effects\":[");
     for (int i = 0; i < effects.size(); i++) {
-      text.append(i == 0 ? "\"" : ",\"").append(effects.get(i)).append('"');
+      effects.get(i).writeText(out.ascii(i == 0 ? "\"" : ",\"")).int8('"');
     }
-    byte[] head = text.append("],\"result\":").toString().getBytes(US_ASCII);
+    int headBytes = out.ascii("],\"result\":").size();
     byte[] result = body.length == 0 ? NULL : body;
-    byte[] whole = Arrays.copyOf(head, head.length + result.length + END.length);
-    System.arraycopy(result, 0, whole, head.length, result.length);
+    byte[] whole = new byte[headBytes + result.length + END.length];
+    System.arraycopy(out.array(), 0, whole, 0, headBytes);
+    System.arraycopy(result, 0, whole, headBytes, result.length);
     System.arraycopy(END, 0, whole, whole.length - END.length, END.length);
     return whole;
   }
