@@ -37,9 +37,6 @@ record DecisionWriter(
     GroupMessages messages,
     Purges purges,
     TimerWriter timers) {
-  /** Outcome handlers mostly read the records that the run before them used: its first few. */
-  private static final int MOST_EXPECTED_ROWS = 4;
-
   /**
    * Adds the writes and effects to the open entry, and the calls to the run. It may seal that entry
    * first, so nothing that must commit with them may have been added yet.
@@ -74,11 +71,7 @@ record DecisionWriter(
       writeTimers(run);
       return;
     }
-    int[] rowHashes =
-        new int[continues ? Math.min(decision.records().size(), MOST_EXPECTED_ROWS) : 0];
-    for (int i = 0; i < rowHashes.length; i++) {
-      rowHashes[i] = pending.expect(decision.records().get(i).row());
-    }
+    int[] rowHashes = RowHints.of(decision.records(), continues, pending);
     keys.commit();
     writeTimers(run);
     FollowOns followOns = run.followOns();

@@ -76,7 +76,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   }
 
   @Override
-  public final void onDecided(HandlerRun run) {
+  public void onDecided(HandlerRun run) {
     onHandled(run.calls());
   }
 

@@ -39,6 +39,7 @@ final class Outcomes {
   private final Purges purges;
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
+  private final RowHints hints;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the reads.
   private long readAheadSum;
@@ -66,6 +67,7 @@ final class Outcomes {
     this.purges = purges;
     this.settlements = settlements;
     this.failures = failures;
+    hints = new RowHints(pending);
   }
 
   /** Runs outcomes for as long as some wait, there is room for their decisions, and time. */
@@ -106,20 +108,22 @@ final class Outcomes {
   private void readAhead() {
     List<AnsweredCall> effects = outbox.nextOutcomes(READ_AHEAD);
     long sum = 0;
-    for (AnsweredCall effect : effects) {
+    for (int i = 0; i < effects.size(); i++) {
+      AnsweredCall effect = effects.get(i);
       LiveChain chain = effect.chain();
       sum += effect.row().commandId() + effect.rowHashes().length;
       sum += chain == null ? 0 : chain.waitingHandlers();
     }
-    for (AnsweredCall effect : effects) {
-      sum += effect.row().appKey().prefix().length + effect.row().intent().context().length();
-      sum += effect.row().fields().encodedBytes();
+    for (int i = 0; i < effects.size(); i++) {
+      AnsweredCall effect = effects.get(i);
+      sum +=
+          effect.row().appKey().prefix().length + (effect.row().intent().terms() == null ? 0 : 1);
+      sum += hints.touch(effect.destination(), effect.rowHashes(), false);
     }
-    for (AnsweredCall effect : effects) {
-      sum += effect.row().appKey().key().length() + pending.touch(effect.rowHashes(), false);
-    }
-    for (AnsweredCall effect : effects) {
-      sum += pending.touch(effect.rowHashes(), true);
+    for (int i = 0; i < effects.size(); i++) {
+      AnsweredCall effect = effects.get(i);
+      sum += effect.row().intent().context().length() + effect.row().fields().encodedBytes();
+      sum += hints.touch(effect.destination(), effect.rowHashes(), true);
     }
     readAheadSum = sum;
   }
@@ -167,6 +171,12 @@ final class Outcomes {
       OpenEffect effect = outbox.effectOf(outcome);
       outbox.onFetching(effect);
       pending.whenLoaded(row, keep, () -> resume(effect, restarts), null);
+    }
+
+    @Override
+    public void onDecided(HandlerRun run) {
+      hints.onRun(outcome.destination(), outcome.rowHashes(), run.decision().records());
+      super.onDecided(run);
     }
 
     @Override

@@ -139,16 +139,12 @@ public final class PendingState {
       index.putStored(ref, null);
       fetcher.onLoaded(ref);
     }
-    return RowCells.hash(ref.hash);
+    return ref.hint();
   }
 
-  /** Brings these hashes' cells, or their rows, into the cache. The result means nothing. */
-  public long touch(int[] hashes, boolean wholeRows) {
-    long sum = 0;
-    for (int hash : hashes) {
-      sum += wholeRows ? index.touchRow(hash) : index.touchCell(hash);
-    }
-    return sum;
+  /** Brings a hash's cell, or its row, into the cache. The result means nothing. */
+  public long touch(int hash, boolean wholeRow) {
+    return wholeRow ? index.touchRow(hash) : index.touchCell(hash);
   }
 
   /** The most that the records of one run may come to, since all must be in memory at once. */

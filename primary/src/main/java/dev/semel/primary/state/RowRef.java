@@ -42,6 +42,11 @@ public final class RowRef {
     return loaded;
   }
 
+  /** The hash by which the index finds it. */
+  public int hint() {
+    return RowCells.hash(hash);
+  }
+
   public long bucket() {
     return bucket;
   }
