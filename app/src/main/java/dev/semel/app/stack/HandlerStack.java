@@ -9,6 +9,10 @@ import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 
 /** The stack that a handler shares with the engine's code that it calls. */
 public final class HandlerStack {
@@ -17,6 +21,16 @@ public final class HandlerStack {
 
   /** Several times what the index of rows or a class's codec takes. */
   private static final Runnable SMALL_FRAME = frameOf(32 << 10);
+
+  private static final StackWalker WALKER =
+      StackWalker.getInstance(Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE), 64);
+
+  /**
+   * The classes whose code a thread has run outside any initialiser, so that it will never run
+   * theirs. Asking for a frame's method costs several times as much as asking for its class.
+   */
+  private static final ThreadLocal<Set<Class<?>>> PAST_INITIALISER =
+      ThreadLocal.withInitial(() -> Collections.newSetFromMap(new WeakHashMap<>()));
 
   private HandlerStack() {}
 
@@ -35,10 +49,15 @@ public final class HandlerStack {
 
   /** A class whose static initialiser throws can never be used again, so nothing may unwind one. */
   public static boolean isInInitialiser() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(it -> it.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME)));
+    Set<Class<?>> passed = PAST_INITIALISER.get();
+    List<StackWalker.StackFrame> unknown =
+        WALKER.walk(
+            frames -> frames.filter(it -> !passed.contains(it.getDeclaringClass())).toList());
+    if (unknown.stream().anyMatch(it -> it.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME))) {
+      return true;
+    }
+    unknown.forEach(it -> passed.add(it.getDeclaringClass()));
+    return false;
   }
 
   /**
