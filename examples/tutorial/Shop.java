@@ -22,15 +22,17 @@ public final class Shop implements Application {
   }
 
   @Override
-  public void register(Registry registry, Settings settings) {
+  public void register(Registry plain, Settings settings) {
     patience = settings.duration("patience", patience);
+    Tracking tracking = Tracking.of(this).history(Duration.ofDays(90));
+    Registry registry = tracking.list(ORDER, "held", "refund refused", "delivered late").on(plain);
     Set<String> calls = Set.of("payments", "courier");
     registry.command("place", Basket.class, this::place);
-    registry.command("take", Integer.class, this::take);
+    registry.internal("take", Integer.class, this::take);
     registry.outcome("held", this::held);
     registry.command("pay", Payment.class, calls, this::pay);
     registry.outcome("charged", this::charged);
-    registry.command("delivered", Delivery.class, this::delivered);
+    registry.internal("delivered", Delivery.class, this::delivered);
     registry.command("cancel", String.class, calls, this::cancel);
     registry.outcome("refunded", this::refunded);
     registry.query("state", (records, parameters) -> ORDER.of(records));

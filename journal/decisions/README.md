@@ -10,6 +10,7 @@
 | [A purged key's calls and messages are marked in their own rows](applications/marking-orphans.md) | in force |
 | [A timer that cannot run yet waits in its place](applications/deferring-timers.md) | in force |
 | [Handlers in a worker](applications/workers.md) | in force |
+| [Histories and lists as records of the application](applications/histories-and-lists.md) | in force |
 | [Lanes for a worker's runs](applications/lanes-for-a-worker.md) | in force |
 | [Listing a key's records, at no cost to writes](applications/listing-a-keys-records.md) | in force |
 | [Messages between keys](applications/messages.md) | in force |

@@ -76,7 +76,7 @@ class ScheduleTest implements Application {
       return;
     }
     Instant time = start;
-    for (String next : expected.split(" ")) {
+    for (String next : expected.split(" ", -1)) {
       time = renewal.start(at(time, null), cron, zone, Missed.RUN_ALL);
       assertThat(time).isEqualTo(next);
     }

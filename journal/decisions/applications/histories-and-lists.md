@@ -1,0 +1,41 @@
+# Histories and lists as records of the application
+
+Status: in force.
+
+## The problem
+
+A finished order showed no time, call or answer. With 40 orders whose capture had failed, nothing could list them, short of a full export and a script. The targets were 1.25 times an order's CPU for a history, and 1.5 times for a listed state.
+
+## One wrapper
+
+`Tracking` wraps the registry and each run's transaction. A `State` that listed itself would have needed no wrapper, but it would have missed a `purge`, a `delete` or a plain `put`, and left the key listed for good.
+
+A history's line is one record with a lifetime. Its name is the time, or the last line's plus one, which a second record keeps.
+
+| Name of a line | Verdict |
+|---|---|
+| The time alone | One write less, but runs in one millisecond collide, and a clock that goes back reorders lines |
+| A counter from 1 | After a shorter lifetime is deployed, the counter expires before old lines, and new lines overwrite them |
+| The later of the time and the counter | Chosen |
+
+`now()` holds a run back while clocks disagree, and a note must not. `roughNow()` was added for that. Its first version read the machine's clock in `app`, which the architecture's test refused.
+
+## Lists need no order
+
+**A wrong guess** in the first design was that a list's changes must arrive in order, through a sequence. Messages run exactly once, so counting commutes: a leaving that overtakes its entering is kept as a debt, under a name that no listing sees. That saves an outcome handler and a queue for each change, and it survives a purge, which erases a queue and runs no handler. Both languages' tests deliver the messages in random orders.
+
+The price is that a lost message is never made up for, where a message with the whole state would be at the next change. A message is lost only by an operator's cancelling, beyond 32 hops, or with an incomplete archive.
+
+Entries lie on 64 keys, by the key's hash. A page asks each for a thirty-second of its length plus 8, and ends where the first of them was cut off. Asking each for the whole length would read 64 times what a long listing needs.
+
+## Cost
+
+`testing/primary-cost/run`, 20 rounds on a busy machine. The jars were plain Larkfield with one line of `Tracking`. For the list, each order entered and left one state, and a patch had the harness deliver messages. A model ran it once.
+
+| An order, on its primary | µs | Of plain | Allocated | Logged bytes | Reads of the store |
+|---|---|---|---|---|---|
+| Plain | 76 | 1 | 25.2 KB | 768 | 3.4 |
+| With a history | 94 | 1.29 | 33.4 KB | 950 | 9.2 |
+| With a listed state | 124 | 1.62 | 40.8 KB | 1,314 | 6.6 |
+
+Against an order's 210 µs on five nodes, that adds at least 9% and 23%. The backups' and the stores' share was not measured. If all the rest grew as the logged bytes do, the ratios would be 1.24 and 1.68, which overstates it, since requests and calls do not grow. So the history likely meets its target, and the list is open. Each new line's name is looked up in the store, which a write that needs no old value could skip.
