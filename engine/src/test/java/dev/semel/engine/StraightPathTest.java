@@ -44,7 +44,13 @@ class StraightPathTest {
     group.destinations = List.of(Destination.of("pay", kind, keyLifetime).withConcurrency(1000));
     pay.delayMillis = body -> body.equals("0") ? 1_000_000 : 2_000;
     group.newView();
-    group.ask(app.command("first", calls(0, 1)));
+    group.ask(
+        app.command(
+            "first",
+            tx -> {
+              tx.emit(Effect.call("pay", "/charge", 0));
+              return 0;
+            }));
     group.runSeconds(1);
     assertThat(pay.calls).containsExactly("0");
   }
@@ -211,6 +217,25 @@ class StraightPathTest {
     group.takesTurns = true;
     group.runSeconds(1);
     assertThat(handled).isEqualTo(numbers(1, 3));
+  }
+
+  @Test
+  void recordsOutliveTheirLifetimesWhileASlotsHandlerMayNeedThem() {
+    pay.delayMillis = _ -> 20_000;
+    app.onOutcome = (tx, _) -> handled.add(tx.get("order", String.class).orElse("gone"));
+    app.run(
+        tx -> {
+          tx.emit(Effect.call("pay", "/charge", 1).then(Scripted.OUTCOME, ""));
+          tx.put("order", "placed", Duration.ofSeconds(1));
+        });
+    for (int second = 0; second < 22; second++) {
+      app.run(tx -> tx.put("other", 0));
+      group.runSeconds(1);
+      group.checkpoint();
+    }
+
+    assertThat(handled).containsExactly("placed");
+    assertThat(count(Event.SLOT_CLOSED)).isOne();
   }
 
   @Test
