@@ -1,5 +1,6 @@
 package dev.semel.outbox.send;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.semel.outbox.effect.Slot;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
@@ -25,11 +26,15 @@ public final class EndedCalls {
     void judge(long sequence, Result.OfSend result, long nowNanos);
   }
 
-  private record Ended(Caller caller, long sequence, Result.OfSend result) {}
-
   private final PrimaryPorts ports;
   private final DecisionLog log;
-  private List<Ended> ended = new ArrayList<>();
+
+  // Each result, with its caller and its sequence at the same index.
+  private final List<Caller> callers = new ArrayList<>();
+  private final LongArrayList sequences = new LongArrayList();
+  private final List<Result.OfSend> results = new ArrayList<>();
+
+  private final List<@Nullable Slot> slots = new ArrayList<>();
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the reads.
   private long readAheadSum;
@@ -40,30 +45,36 @@ public final class EndedCalls {
   }
 
   void add(Caller caller, long sequence, Result.OfSend result, boolean urgent) {
-    ended.add(new Ended(caller, sequence, result));
-    log.requestWork(urgent || ended.size() >= WORTH_AN_ENTRY ? Urgency.PROMPT : Urgency.LAZY);
+    callers.add(caller);
+    sequences.add(sequence);
+    results.add(result);
+    log.requestWork(urgent || results.size() >= WORTH_AN_ENTRY ? Urgency.PROMPT : Urgency.LAZY);
   }
 
   /** Has each result judged, which queues its outcome, or schedules or parks its effect. */
   public void judgeAll() {
-    if (ended.isEmpty()) {
+    if (results.isEmpty()) {
       return;
     }
-    List<Ended> all = ended;
-    ended = new ArrayList<>(Math.min(all.size(), WORTH_AN_ENTRY));
-    @Nullable Slot[] slots = new Slot[all.size()];
-    for (int i = 0; i < slots.length; i++) {
-      slots[i] = all.get(i).caller.slotOf(all.get(i).sequence);
+    readAhead();
+    long nowNanos = ports.nanos();
+    for (int i = 0; i < results.size(); i++) {
+      callers.get(i).judge(sequences.getLong(i), results.get(i), nowNanos);
+    }
+    callers.clear();
+    sequences.clear();
+    results.clear();
+  }
+
+  private void readAhead() {
+    for (int i = 0; i < results.size(); i++) {
+      slots.add(callers.get(i).slotOf(sequences.getLong(i)));
     }
     long sum = 0;
     for (Slot slot : slots) {
       sum += slot == null ? 0 : slot.sequence() + slot.run.sample.calledNanos();
     }
     readAheadSum = sum;
-
-    long nowNanos = ports.nanos();
-    for (Ended each : all) {
-      each.caller.judge(each.sequence, each.result, nowNanos);
-    }
+    slots.clear();
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.lab.cost;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.primary.port.CallRun;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.http.Headers;
@@ -147,17 +148,25 @@ final class CallCost implements CallListener {
     }
     otherNanos += threads.getCurrentThreadCpuTime();
     for (DestinationChannel channel : channels) {
-      for (int i = 0; calling && channel.group() % 2 == turn % 2 && i < CALLS_A_COMMIT; i++) {
-        sequence++;
-        sender.send(
-            channel,
-            channel.destination().kind() == DestinationKind.FENCED
-                ? new EffectCall.Fenced(sequence, "/charges", bodies.remove(), LEASE, sequence - 9)
-                : new EffectCall.ThirdParty(
-                    sequence, "/charges", bodies.remove(), "key-" + sequence, () -> false),
-            this);
+      if (calling && channel.group() % 2 == turn % 2) {
+        sendRun(channel);
       }
     }
+  }
+
+  private void sendRun(DestinationChannel channel) {
+    boolean isFenced = channel.destination().kind() == DestinationKind.FENCED;
+    CallRun run = new CallRun(sequence, CALLS_A_COMMIT);
+    for (int i = 0; i < CALLS_A_COMMIT; i++) {
+      run.add("/charges", bodies.remove(), null, isFenced ? null : "key-" + run.sequence(i));
+    }
+    EffectCall first =
+        isFenced
+            ? new EffectCall.Fenced(sequence, run.path(0), run.body(0), LEASE, sequence - 9)
+            : new EffectCall.ThirdParty(
+                sequence, run.path(0), run.body(0), "key-" + sequence, () -> false);
+    sender.sendRun(channel, first, run, this);
+    sequence += CALLS_A_COMMIT;
   }
 
   @Override
