@@ -8,6 +8,7 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
@@ -236,6 +237,30 @@ class StraightPathTest {
 
     assertThat(handled).containsExactly("placed");
     assertThat(count(Event.SLOT_CLOSED)).isOne();
+  }
+
+  @Test
+  void slotsWaitAsSlotsWhileTooManyAnswersAwaitTheirHandlers() {
+    group.limits = Limits.DEFAULT.withLittleMemory(80);
+
+    pay.delayMillis = _ -> 1_000_000;
+    group.newView();
+    app.run(tx -> tx.emit(Effect.call("pay", "/charge", 0)));
+    group.runSeconds(2);
+    pay.delayMillis = _ -> 100;
+    emitInOneTurn(1, 21);
+    group.backupsAnswer = false;
+    group.ask(app.command(calls(21, 23)));
+    group.takesTurns = false;
+    group.run(Duration.ofMillis(150));
+    group.backupsAnswer = true;
+    group.run(Duration.ofMillis(150));
+    assertThat(pay.calls).contains("20").doesNotContain("21");
+
+    group.takesTurns = true;
+    group.runSeconds(1);
+    assertThat(handled).isEqualTo(numbers(1, 23));
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(22);
   }
 
   @Test

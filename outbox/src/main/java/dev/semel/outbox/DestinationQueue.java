@@ -77,7 +77,7 @@ public final class DestinationQueue {
 
   private final QueueDriver driver;
   private final StraightPath straight;
-  private final LongPredicate mayMark;
+  private final LongPredicate mayEmitSlot;
 
   DestinationQueue(
       ViewParts view,
@@ -111,7 +111,7 @@ public final class DestinationQueue {
     controls = new OperatorControls(view, parts, status, reports);
     driver = new QueueDriver(view, parts, loader);
     straight = parts.straight;
-    mayMark = driver::mayMark;
+    mayEmitSlot = driver::mayEmitSlot;
     loader.admitUnstored(applied);
   }
 
@@ -203,7 +203,7 @@ public final class DestinationQueue {
     if (own != null) {
       own.onEmitted();
     }
-    if (!straight.tryEmit(row, rowHashes, own, mayMark)) {
+    if (!straight.tryEmit(row, rowHashes, own, mayEmitSlot)) {
       emit(row).prepareHandler(rowHashes, own);
     }
     return sequences.issued();

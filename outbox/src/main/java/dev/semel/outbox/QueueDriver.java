@@ -186,17 +186,22 @@ final class QueueDriver {
 
   /** Whether a new effect may be marked as it is emitted. Its call is checked again. */
   boolean mayMark(long nowNanos) {
+    return mayEmitSlot(nowNanos) && acknowledgements.hasRoom();
+  }
+
+  /** The same for a slot, which may also wait for other slots' handlers. */
+  boolean mayEmitSlot(long nowNanos) {
     return gate.allowedLately() && isCallable(nowNanos);
   }
 
   private boolean maySend(long nowNanos) {
-    return isCallable(nowNanos) && gate.allows();
+    return acknowledgements.hasRoom() && isCallable(nowNanos) && gate.allows();
   }
 
   private boolean isCallable(long nowNanos) {
     return destinationState.allowsCalls()
         && !destinationState.holds().stop(Scope.EFFECTS)
-        && acknowledgements.hasRoom()
+        && acknowledgements.hasRoomButForSlots()
         && protocol.maySend(nowNanos);
   }
 

@@ -224,7 +224,8 @@ final class QueueWiring {
             view.cancellations(),
             permits,
             protocol,
-            dispatcher);
+            dispatcher,
+            acknowledgements);
     dispatcher.passSuccessesTo(straight);
     table
         .slots()

@@ -107,6 +107,11 @@ public final class Acknowledgements {
     return handling + slots.answered() - uncalled < mostHandling;
   }
 
+  /** Whether there would be room but for answered slots, which wait only for the loop's time. */
+  public boolean hasRoomButForSlots() {
+    return handling - uncalled < mostHandling;
+  }
+
   /** Whether more answers wait than handlers take in a few turns. */
   public boolean isBehind() {
     return handling + slots.answered() >= mostHandling;

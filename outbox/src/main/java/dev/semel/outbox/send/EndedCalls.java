@@ -1,11 +1,11 @@
 package dev.semel.outbox.send;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.semel.outbox.effect.Slot;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.state.DecisionLog;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

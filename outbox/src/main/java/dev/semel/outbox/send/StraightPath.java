@@ -7,6 +7,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Nonce;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
@@ -55,6 +56,7 @@ public final class StraightPath implements Dispatcher.Successes {
   private final CallPermits permits;
   private final CallProtocol protocol;
   private final Dispatcher dispatcher;
+  private final Acknowledgements acknowledgements;
 
   private int lastRunSize = 1;
 
@@ -74,7 +76,8 @@ public final class StraightPath implements Dispatcher.Successes {
       Cancellations cancellations,
       CallPermits permits,
       CallProtocol protocol,
-      Dispatcher dispatcher) {
+      Dispatcher dispatcher,
+      Acknowledgements acknowledgements) {
     this.ports = ports;
     this.log = log;
     this.sequences = sequences;
@@ -89,6 +92,7 @@ public final class StraightPath implements Dispatcher.Successes {
     this.permits = permits;
     this.protocol = protocol;
     this.dispatcher = dispatcher;
+    this.acknowledgements = acknowledgements;
   }
 
   /**
@@ -155,11 +159,11 @@ public final class StraightPath implements Dispatcher.Successes {
   }
 
   /**
-   * Sends the runs that have committed, as far as the loop has time. If anything else stands in
-   * their way, all unsent slots become whole effects.
+   * Sends the runs that have committed, as far as the loop has time for them and their answers. If
+   * anything else stands in their way, all unsent slots become whole effects.
    */
   public void dispatch(long nowNanos, LongPredicate maySend) {
-    for (boolean isFirst = true; hasCommitted(); isFirst = false) {
+    for (boolean isFirst = true; hasCommitted() && !awaitsHandlers(); isFirst = false) {
       if (!ports.mayCall() || (!isFirst && ports.nanos() - nowNanos > Dispatcher.SLICE_NANOS)) {
         cutShortNanos = cutShort ? cutShortNanos : nowNanos;
         cutShort = true;
@@ -180,6 +184,11 @@ public final class StraightPath implements Dispatcher.Successes {
     }
     cutShort = false;
     isLate = false;
+  }
+
+  /** To promote slots for this would make an overloaded loop's calls dearer still. */
+  private boolean awaitsHandlers() {
+    return !acknowledgements.hasRoom() && acknowledgements.hasRoomButForSlots();
   }
 
   private void send(SlotRun run) {

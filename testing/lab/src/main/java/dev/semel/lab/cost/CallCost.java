@@ -2,7 +2,6 @@ package dev.semel.lab.cost;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.primary.port.CallRun;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.http.Headers;
@@ -12,6 +11,7 @@ import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
