@@ -118,4 +118,13 @@ Each key of a restart now goes by its own age. One reader of a sentence is left:
 
 The wrong guess was the lines. The old code was dense, and reading replies as events takes as many lines as judging them did.
 
-PRICE
+**The switch by itself costs a primary 4 to 6%.** These are 100 rounds of `testing/primary-cost` with the plain jar, on a busy machine. An earlier run of 40 rounds gave 0.97 and 1.08.
+
+| | Time, against the commit before | Allocation an order |
+|---|---:|---:|
+| Payment and courier are third parties | 1.04 | 26,728 to 27,230 bytes |
+| All are fenced | 1.06 | 24,560 to 25,134 bytes |
+
+Deciding on an unsent call is one branch, as planned. But each of its two or three events makes a new state, where the old code set a field. [The straight path](straight-path.md) took that away: it asks the rules once for a run of calls, and a success makes no state.
+
+**Planted mistakes.** Seven patches were rewritten for the new code. The simulator catches them at seeds 7 (18), 79 (24), 2 (25), 182 (70e), 1 (71a) and 246 (71x), and a script catches 92e.
