@@ -264,6 +264,33 @@ class StraightPathTest {
   }
 
   @Test
+  void aFollowOnThatALostHistoryMayHaveSentIsNoSlot() {
+    app.onOutcome =
+        (tx, outcome) -> {
+          handled.add(outcome.context());
+          if (outcome.context().equals("1")) {
+            var _ = calls(2, 3).apply(tx);
+          }
+        };
+    pay.down = true;
+    group.ask(app.command(calls(1, 2)));
+    group.runSeconds(1);
+    pay.down = false;
+    group.restartAll(group.commit);
+    if (kind != DestinationKind.FENCED) {
+      pay.instead =
+          body -> body.equals("2") ? FakeServices.response(422, "{\"error\":\"done\"}") : null;
+    }
+    group.runSeconds(30);
+
+    assertThat(pay.calls).contains("2");
+    assertThat(count(Event.SLOT_CLOSED) + count(Event.SLOT_PROMOTED)).isZero();
+    assertThat(handled)
+        .as("the refusal may follow from a lost success")
+        .isEqualTo(numbers(1, kind == DestinationKind.FENCED ? 3 : 2));
+  }
+
+  @Test
   void aClientThatWaitsForItsEffectsWaitsForSlots() {
     GroupRequest.Command it = app.command(calls(1, 3));
     CompletableFuture<GroupReply> reply =
