@@ -1534,3 +1534,5 @@ components:
         effectsClosed: { type: integer, format: int64 }
         callsFailed: { type: integer, format: int64 }
         overloadRefusals: { type: integer, format: int64 }
+        keyMapsPercent: { type: integer }
+        groupsWithoutMaps: { type: integer }

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "A node of the standby has stopped or falls behind, so a take-over would be slow. Run semel backup status."
 
+      - alert: SemelHeapTooSmall
+        expr: semel_key_maps_percent > 90 or semel_groups_without_key_maps > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The data is outgrowing the heap of {{ $labels.instance }}. Run semel status, which names the heap that it needs."
+
       - alert: SemelEffectsUnknown
         expr: sum by (destination) (semel_destination_effects_unknown) > 0
         labels: { severity: page }

@@ -22,6 +22,7 @@ tests:
       - { series: 'semel_archive_groups{state="detached"}', values: "0x5 1x15" }
       - { series: 'semel_archive_failing{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_standby_lag_seconds{instance="a"}', values: "3x5 200+60x15" }
+      - { series: 'semel_key_maps_percent{instance="a"}', values: "80x5 95x15" }
       - { series: 'semel_short_of_room{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_disk_slow{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_handlers_barred{instance="a"}', values: "0x5 1x15" }
@@ -43,7 +44,7 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 29 }]
+        exp_samples: [{ labels: "{}", value: 30 }]
   # Every node stops at once, which leaves no series of Semel's own.
   - interval: 1m
     input_series:

@@ -34,6 +34,7 @@ import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.KeyMapUse;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
@@ -297,6 +298,10 @@ public final class Host implements AutoCloseable {
         store.bytesOnDisk(),
         cluster.viewChanges.sum(),
         cluster.handOvers.sum());
+  }
+
+  public KeyMapUse keyMapUse() {
+    return store.keyMapUse();
   }
 
   /** See {@link StateStore#groupBytes}. */

@@ -129,7 +129,8 @@ class DecoderFuzzTest {
             new NodeLoad(13, 5000, 75),
             List.of(new TransferTarget(7, 2, 900)),
             List.of("payment", "café"),
-            new DiskRoom(0, 70_000, 5_000_000_000L));
+            new DiskRoom(0, 70_000, 5_000_000_000L),
+            true);
 
     fuzz(
         List.of(

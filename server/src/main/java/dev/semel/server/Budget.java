@@ -7,14 +7,21 @@ import dev.semel.primary.port.Limits;
 import dev.semel.storage.blocks.BlockStore;
 
 /**
- * Divides a node's heap and file descriptors among its parts. Each part states its size for the
- * default heap, and this is the one place that fits them all to another.
+ * Divides a node's heap and file descriptors among its parts. Each part states its size for a heap
+ * of 4 GB, and this is the one place that fits them all to another.
  *
  * @param heapBytes the most heap that the JVM will use
  * @param files the most file descriptors that the process may have open
  */
 record Budget(long heapBytes, long files) {
+  /** The heap for which each part states its size. */
   private static final long DEFAULT_HEAP_BYTES = 4L << 30;
+
+  /**
+   * Key maps get this share of a heap beyond that. They alone must grow with the data, and as
+   * primitive arrays they cost the collector little.
+   */
+  private static final double KEY_MAP_SHARE = 2.0 / 3;
 
   /**
    * What a node needs whatever its limits: classes, buffers, and room for the collector to work.
@@ -50,7 +57,16 @@ record Budget(long heapBytes, long files) {
   }
 
   BlockStore.Settings fit(BlockStore.Settings usual) {
-    return usual.withKeyMapBytes(scaled(usual.keyMapBytes()));
+    return usual.withKeyMapBytes(
+        scaledTo(Math.min(heapBytes, DEFAULT_HEAP_BYTES), usual.keyMapBytes()) + extraMapBytes());
+  }
+
+  long keyMapBytes() {
+    return fit(BlockStore.Settings.DEFAULT).keyMapBytes();
+  }
+
+  private long extraMapBytes() {
+    return Math.round(KEY_MAP_SHARE * Math.max(0, heapBytes - DEFAULT_HEAP_BYTES));
   }
 
   ServerOptions fit(ServerOptions usual, int loops) {
@@ -83,7 +99,11 @@ record Budget(long heapBytes, long files) {
 
   /** For what is better the larger it is, such as a cache. */
   private long scaled(long usual) {
-    double scale = (double) (heapBytes - FIXED_BYTES) / (DEFAULT_HEAP_BYTES - FIXED_BYTES);
+    return scaledTo(heapBytes - extraMapBytes(), usual);
+  }
+
+  private static long scaledTo(long bytes, long usual) {
+    double scale = (double) (bytes - FIXED_BYTES) / (DEFAULT_HEAP_BYTES - FIXED_BYTES);
     return Math.round(usual * Math.max(LEAST_SCALE, scale));
   }
 

@@ -149,6 +149,7 @@ public final class Node implements AutoCloseable {
                 self.id(),
                 folder,
                 options.file().replicaSettings(),
+                options.file().copyRates(),
                 options.file().erasureDelay(),
                 budget,
                 threads,
@@ -207,6 +208,7 @@ public final class Node implements AutoCloseable {
             supervisor,
             network,
             hangs,
+            budget,
             engineFactory.engine().counters());
     monitor =
         new Monitor(

@@ -16,6 +16,7 @@ import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.peer.PeerNetwork;
 import dev.semel.server.security.TlsWatch;
+import dev.semel.storage.KeyMapUse;
 import dev.semel.vsr.log.Member;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -37,6 +38,7 @@ final class StatusReporter {
   private final HostSupervisor supervisor;
   private final PeerNetwork network;
   private final Hangs hangs;
+  private final Budget budget;
   private final Counters counters;
   private final @Nullable Integer listedGroups;
   private final OperatingSystemMXBean system =
@@ -49,6 +51,7 @@ final class StatusReporter {
       HostSupervisor supervisor,
       PeerNetwork network,
       Hangs hangs,
+      Budget budget,
       Counters counters) {
     this.listedGroups = listedGroups;
     this.counters = counters;
@@ -57,6 +60,7 @@ final class StatusReporter {
     this.supervisor = supervisor;
     this.network = network;
     this.hangs = hangs;
+    this.budget = budget;
   }
 
   NodeStatus status(
@@ -71,6 +75,11 @@ final class StatusReporter {
             ? new HostStatus(supervisor.disk(), NodeHealth.UNKNOWN, List.of(), 0, 0, 0, 0)
             : host.status();
     ArchiveStatus archive = host == null ? ArchiveStatus.NONE : host.archiveStatus();
+    HeapAdvice heap =
+        new HeapAdvice(
+            budget,
+            host == null ? KeyMapUse.NONE : host.keyMapUse(),
+            map == null ? 1 : map.placement().getFirst().size());
     return new NodeStatus(
         self.id(),
         Release.VERSION,
@@ -97,10 +106,17 @@ final class StatusReporter {
             counters.get(Counters.Event.QUERY),
             counters.get(Counters.Event.EFFECT_CLOSED),
             counters.get(Counters.Event.CALL_FAILED),
-            counters.get(Counters.Event.OVERLOAD_REFUSAL)),
+            counters.get(Counters.Event.OVERLOAD_REFUSAL),
+            heap.percentAfterFailures(),
+            heap.use().ledWithoutMaps()),
         archive,
         deployment,
-        Stream.concat(archive.warnings().stream(), warnings(now, ofJars, map).stream()).toList(),
+        Stream.of(
+                archive.warnings().stream(),
+                warnings(now, ofJars, map).stream(),
+                heap.warning().stream())
+            .flatMap(it -> it)
+            .toList(),
         barred(now).size(),
         hangs.closedHandlers().size(),
         liveness);

@@ -13,7 +13,7 @@ class BudgetTest {
   private static final long FILES = 65_536;
 
   @Test
-  void theDefaultHeapGetsTheDefaultSizes() {
+  void aHeapOf4GbGetsTheDefaultSizes() {
     Budget budget = new Budget(4L << 30, FILES);
 
     assertThat(budget.fit(Limits.DEFAULT)).isEqualTo(Limits.DEFAULT);
@@ -41,7 +41,7 @@ class BudgetTest {
   void aLargerHeapMakesCachesLargerAndQueuesNoLonger() {
     Limits limits = new Budget(12L << 30, FILES).fit(Limits.DEFAULT);
 
-    assertThat(limits.cacheBytes()).isGreaterThan(3 * Limits.DEFAULT.cacheBytes());
+    assertThat(limits.cacheBytes()).isGreaterThan(3 * Limits.DEFAULT.cacheBytes() / 2);
     assertThat(limits.uncommittedBytes()).isEqualTo(Limits.DEFAULT.uncommittedBytes());
   }
 

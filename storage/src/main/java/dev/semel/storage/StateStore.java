@@ -64,6 +64,15 @@ public interface StateStore extends AutoCloseable {
   /** About how much of the disk each group took at the last flush. It never blocks. */
   Map<Integer, Long> groupBytes();
 
+  /** As of about a second ago. It never blocks. */
+  KeyMapUse keyMapUse();
+
+  /**
+   * Gives a group's key maps a primary's precedence for a while. Returns false while they are being
+   * built, and so true also if they have no room. It never blocks.
+   */
+  boolean prepareToLead(int group);
+
   /** The free space that its background work may yet take. It throws if that work has failed. */
   long reservedBytes();
 

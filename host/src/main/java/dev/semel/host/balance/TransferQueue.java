@@ -2,6 +2,7 @@ package dev.semel.host.balance;
 
 import dev.semel.host.policy.Policy.Balancing;
 import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.ClusterHealth.Exit;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.TransferTarget;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ public final class TransferQueue {
   /** When the next hand-over is due, or if none is left, the next plan. */
   private long dueNanos;
 
+  private long mapsDueNanos;
   private long gapNanos;
   private double missedGainNanos;
   private boolean exiting;
@@ -53,7 +55,7 @@ public final class TransferQueue {
     if (planned.isEmpty() && now >= dueNanos) {
       consider(planner.get(), now, health);
     }
-    if (planned.isEmpty() || (now < dueNanos && !urgent)) {
+    if (planned.isEmpty() || ((now < dueNanos || awaitsKeyMaps(now, health)) && !urgent)) {
       return List.of();
     }
     List<Move> due = Stream.generate(planned::remove).limit(urgent ? planned.size() : 1).toList();
@@ -63,6 +65,16 @@ public final class TransferQueue {
 
   public List<TransferTarget> transferTargets() {
     return announced;
+  }
+
+  /** A primary without its maps is many times slower, so only a node in trouble does not wait. */
+  private boolean awaitsKeyMaps(long now, ClusterHealth health) {
+    ClusterHealth.Node target = health.of(planned.element().to());
+    Exit exit = health.exit();
+    return target != null
+        && target.nodeHealth().buildsKeyMaps()
+        && (exit == null || exit == Exit.DRAINED || exit == Exit.FAR)
+        && now < mapsDueNanos;
   }
 
   /** Of nodes that announce optional plans at the same moment, only the lowest goes ahead. */
@@ -93,6 +105,7 @@ public final class TransferQueue {
             .map(move -> new TransferTarget(move.group(), move.to().node(), move.offered()))
             .toList();
     dueNanos = now + Balancing.NOTICE_NANOS;
+    mapsDueNanos = now + Balancing.KEY_MAPS_NANOS;
     gapNanos = Math.min(Balancing.GAP_NANOS, Balancing.SPREAD_NANOS / moves.size());
   }
 }

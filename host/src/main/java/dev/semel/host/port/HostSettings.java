@@ -32,7 +32,21 @@ public record HostSettings(
     long reserveBytes,
     int snapshotChunkBytes,
     long snapshotBytesPerSecond,
-    int featureLevel) {
+    int featureLevel,
+    CopyRates copyRates) {
+  /**
+   * The most bytes a second that a node takes in for groups that it joins.
+   *
+   * @param heal in place of a member that is down
+   * @param move in place of one that is up
+   */
+  public record CopyRates(long heal, long move) {
+    public static final CopyRates DEFAULT = new CopyRates(100_000_000, 30_000_000);
+
+    /** Their shares of the default {@code snapshotBytesPerSecond}. */
+    public static final CopyRates MOST = new CopyRates(500_000_000, 250_000_000);
+  }
+
   public static final HostSettings DEFAULTS =
       new HostSettings(
           ReplicaSettings.DEFAULTS,
@@ -46,20 +60,51 @@ public record HostSettings(
           1_000_000_000,
           Engine.FEATURE_LEVEL);
 
+  /** With the default rates of copying. */
+  public HostSettings(
+      ReplicaSettings replica,
+      SharedLog.Sizes logSizes,
+      long silenceNanos,
+      long checkpointNanos,
+      long checkpointBytes,
+      long spareBytes,
+      long reserveBytes,
+      int snapshotChunkBytes,
+      long snapshotBytesPerSecond,
+      int featureLevel) {
+    this(
+        replica,
+        logSizes,
+        silenceNanos,
+        checkpointNanos,
+        checkpointBytes,
+        spareBytes,
+        reserveBytes,
+        snapshotChunkBytes,
+        snapshotBytesPerSecond,
+        featureLevel,
+        CopyRates.DEFAULT);
+  }
+
   /** With these sizes in bytes, which a node derives from its heap. */
   public HostSettings withMemory(long checkpoint, long spare) {
-    return with(replica, checkpoint, spare, featureLevel);
+    return with(replica, checkpoint, spare, featureLevel, copyRates);
   }
 
   public HostSettings withFeatureLevel(int level) {
-    return with(replica, checkpointBytes, spareBytes, level);
+    return with(replica, checkpointBytes, spareBytes, level, copyRates);
   }
 
   public HostSettings with(ReplicaSettings other) {
-    return with(other, checkpointBytes, spareBytes, featureLevel);
+    return with(other, checkpointBytes, spareBytes, featureLevel, copyRates);
   }
 
-  private HostSettings with(ReplicaSettings ofReplica, long checkpoint, long spare, int level) {
+  public HostSettings with(CopyRates rates) {
+    return with(replica, checkpointBytes, spareBytes, featureLevel, rates);
+  }
+
+  private HostSettings with(
+      ReplicaSettings ofReplica, long checkpoint, long spare, int level, CopyRates rates) {
     return new HostSettings(
         ofReplica,
         logSizes,
@@ -70,6 +115,7 @@ public record HostSettings(
         reserveBytes,
         snapshotChunkBytes,
         snapshotBytesPerSecond,
-        level);
+        level,
+        rates);
   }
 }

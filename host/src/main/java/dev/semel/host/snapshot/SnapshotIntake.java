@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.base.TokenBucket;
+import dev.semel.host.port.HostSettings.CopyRates;
 import dev.semel.host.runtime.Ticker;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
@@ -26,30 +27,26 @@ final class SnapshotIntake {
   /** Keeps one source from bearing the whole load or, if it is slow, from holding every slot. */
   private static final int SLOTS_PER_SOURCE = 2;
 
-  /**
-   * What a snapshot is for, which sets its share of the node's rate and its most bytes a second.
-   */
+  /** What a snapshot is for, which sets its share of the node's rate. */
   enum Purpose {
     /**
      * The node is a member that lags or has lost its disk, or the group cannot commit without it.
      */
-    CATCH_UP(1, Long.MAX_VALUE),
+    CATCH_UP(1),
 
     /**
      * The node replaces a member that is down. No operator chose the time, which may be the peak,
      * and many nodes may be copying from the same sources.
      */
-    HEAL(0.5, 100_000_000),
+    HEAL(0.5),
 
     /** The group lacks no copy, so nothing is gained by crowding out the log on the network. */
-    MOVE(0.25, 30_000_000);
+    MOVE(0.25);
 
     private final double share;
-    private final long mostBytesPerSecond;
 
-    Purpose(double share, long mostBytesPerSecond) {
+    Purpose(double share) {
       this.share = share;
-      this.mostBytesPerSecond = mostBytesPerSecond;
     }
   }
 
@@ -73,6 +70,7 @@ final class SnapshotIntake {
   private final LongSupplier nanoTime;
 
   private final long bytesPerSecond;
+  private final CopyRates rates;
 
   /** The source of each transfer under way. */
   private final List<Member> sources = new ArrayList<>();
@@ -82,7 +80,8 @@ final class SnapshotIntake {
   /** The longest of the recent waits for a chunk. It fades by an eighth with each later one. */
   private long slowestChunkNanos;
 
-  SnapshotIntake(long bytesPerSecond, LongSupplier nanoTime) {
+  SnapshotIntake(long bytesPerSecond, CopyRates rates, LongSupplier nanoTime) {
+    this.rates = rates;
     this.bytesPerSecond = bytesPerSecond;
     this.nanoTime = nanoTime;
     urgentUntilNanos = nanoTime.getAsLong();
@@ -127,8 +126,14 @@ final class SnapshotIntake {
 
   /** Counts a received chunk, and returns how long to wait before asking for the next. */
   synchronized long pauseNanosAfter(int bytes, Purpose purpose) {
+    long mostBytesPerSecond =
+        switch (purpose) {
+          case CATCH_UP -> Long.MAX_VALUE;
+          case HEAL -> rates.heal();
+          case MOVE -> rates.move();
+        };
     double tokensPerByte =
-        Math.max(1 / purpose.share, (double) bytesPerSecond / purpose.mostBytesPerSecond);
+        Math.max(1 / purpose.share, (double) bytesPerSecond / mostBytesPerSecond);
     bucket.refill(nanoTime.getAsLong());
     bucket.take(bytes * tokensPerByte);
     return bucket.debtNanos();

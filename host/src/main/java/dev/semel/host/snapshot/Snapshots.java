@@ -38,7 +38,9 @@ public final class Snapshots {
     store = ports.store();
     copiers = lifecycle.bind(ports.copiers());
     highPriority = lifecycle.bind(ports.highPriority());
-    intake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());
+    intake =
+        new SnapshotIntake(
+            settings.snapshotBytesPerSecond(), settings.copyRates(), ports.log().nanoTime());
     this.settings = settings;
   }
 

@@ -44,22 +44,44 @@ public record Heartbeat(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
     out.varint(checkedOffset).varint(rememberedCheck).int64(sentNanos).int64(echoNanos);
     out.list(ledGroups, (group, item) -> item.varint(group));
+    if (nodeHealth.buildsKeyMaps()) {
+      out.bool(true);
+    }
   }
 
   public static Heartbeat readFrom(ByteReader in) {
+    Heartbeat read =
+        new Heartbeat(
+            in.varint(),
+            DurablePosition.readFrom(in),
+            DurablePosition.readFrom(in),
+            in.varint(),
+            in.int64(),
+            in.bool(),
+            in.varint(),
+            NodeHealth.readFrom(in),
+            in.varint(),
+            in.varint(),
+            in.int64(),
+            in.int64(),
+            in.hasMore() ? in.list(ByteReader::varint32) : List.of());
+    return in.hasMore() && in.bool() ? read.with(read.nodeHealth.buildingKeyMaps()) : read;
+  }
+
+  private Heartbeat with(NodeHealth health) {
     return new Heartbeat(
-        in.varint(),
-        DurablePosition.readFrom(in),
-        DurablePosition.readFrom(in),
-        in.varint(),
-        in.int64(),
-        in.bool(),
-        in.varint(),
-        NodeHealth.readFrom(in),
-        in.varint(),
-        in.varint(),
-        in.int64(),
-        in.int64(),
-        in.hasMore() ? in.list(ByteReader::varint32) : List.of());
+        wallMillis,
+        remembered,
+        vouched,
+        restoredMillis,
+        heardBoot,
+        wantsReplies,
+        assignmentVersion,
+        health,
+        checkedOffset,
+        rememberedCheck,
+        sentNanos,
+        echoNanos,
+        ledGroups);
   }
 }

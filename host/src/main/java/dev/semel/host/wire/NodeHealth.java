@@ -24,6 +24,8 @@ import java.util.List;
  * @param transferTargets the hand-overs that it is about to make, or has just made
  * @param unreachable the destinations, or single addresses of them, whose probes fail. Those that
  *     fail for a peer and that this node does not declare follow, each with {@link #UNDECLARED}.
+ * @param buildsKeyMaps whether a group that is about to be handed to it awaits its key maps. The
+ *     {@link Heartbeat} carries this at its end, where an earlier release ignores it.
  */
 public record NodeHealth(
     long diskNanos,
@@ -39,7 +41,8 @@ public record NodeHealth(
     NodeLoad load,
     List<TransferTarget> transferTargets,
     List<String> unreachable,
-    DiskRoom disk) {
+    DiskRoom disk,
+    boolean buildsKeyMaps) {
   public static final String UNDECLARED = " (undeclared)";
 
   public static final NodeHealth UNKNOWN =
@@ -57,7 +60,27 @@ public record NodeHealth(
           NodeLoad.NONE,
           List.of(),
           List.of(),
-          DiskRoom.AMPLE);
+          DiskRoom.AMPLE,
+          false);
+
+  public NodeHealth buildingKeyMaps() {
+    return new NodeHealth(
+        diskNanos,
+        lagNanos,
+        roundTripNanos,
+        syncIsLate,
+        canLead,
+        stable,
+        warm,
+        compiling,
+        shortOfRoom,
+        featureLevel,
+        load,
+        transferTargets,
+        unreachable,
+        disk,
+        true);
+  }
 
   public boolean hasSlowDisk() {
     return diskNanos > Health.SLOW_NANOS;
@@ -72,6 +95,7 @@ public record NodeHealth(
   public boolean differsUrgentlyFrom(NodeHealth other) {
     return canLead != other.canLead
         || syncIsLate != other.syncIsLate
+        || buildsKeyMaps != other.buildsKeyMaps
         || !transferTargets.equals(other.transferTargets);
   }
 
@@ -104,6 +128,7 @@ public record NodeHealth(
         NodeLoad.readFrom(in),
         in.list(TransferTarget::readFrom),
         in.list(ByteReader::text),
-        DiskRoom.readFrom(in));
+        DiskRoom.readFrom(in),
+        false);
   }
 }

@@ -247,7 +247,8 @@ class BalancerTest {
             load,
             List.of(),
             List.of(),
-            DiskRoom.AMPLE);
+            DiskRoom.AMPLE,
+            false);
     nodes.put(id, new ClusterHealth.Node(new Member(id, id), health));
   }
 

@@ -62,6 +62,22 @@ class TransferQueueTest {
     assertThat(run(1_000, QUIET)).isEmpty();
   }
 
+  @Test
+  void aHandOverWaitsForItsTargetsKeyMapsUnlessItsNodeIsInTrouble() {
+    NodeHealth building = SoundNodes.health(1).buildingKeyMaps();
+    Map<Integer, ClusterHealth.Node> up =
+        Map.of(4, new ClusterHealth.Node(OPTIONAL.to(), building));
+    assertThat(run(20_000, new ClusterHealth(SELF, up, 64, Room.ENOUGH, null))).isEmpty();
+    assertThat(run(10, QUIET)).containsExactly(OPTIONAL);
+
+    plan = new Balancer.Plan(List.of(new Move(7, OPTIONAL.to(), 100, false, "must")), 1);
+    ClusterHealth drained =
+        new ClusterHealth(SELF, up, 64, Room.ENOUGH, ClusterHealth.Exit.DRAINED);
+    assertThat(run(20_000, drained)).isEmpty();
+    assertThat(run(10, new ClusterHealth(SELF, up, 64, Room.ENOUGH, ClusterHealth.Exit.STOPPING)))
+        .isNotEmpty();
+  }
+
   private void awaitAnnouncement() {
     while (queue.transferTargets().isEmpty()) {
       assertThat(run(10, QUIET)).isEmpty();

@@ -21,6 +21,7 @@ public final class SoundNodes {
         NodeLoad.NONE,
         List.of(targets),
         List.of(),
-        NodeHealth.UNKNOWN.disk());
+        NodeHealth.UNKNOWN.disk(),
+        false);
   }
 }

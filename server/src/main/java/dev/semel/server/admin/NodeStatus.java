@@ -259,6 +259,9 @@ public record NodeStatus(
    * @param rssBytes zero where the system does not tell
    * @param diskBytes the log and the store together
    * @param handOvers planned changes of primary that this node has made
+   * @param keyMapsPercent how much of the heap's room for key maps it would need with as many
+   *     members down as its groups can bear
+   * @param groupsWithoutMaps those that it leads, and whose key maps have no room
    */
   public record Counters(
       long cpuMicros,
@@ -273,5 +276,7 @@ public record NodeStatus(
       long queries,
       long effectsClosed,
       long callsFailed,
-      long overloadRefusals) {}
+      long overloadRefusals,
+      int keyMapsPercent,
+      int groupsWithoutMaps) {}
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
 import dev.semel.format.JarSettings;
+import dev.semel.host.port.HostSettings.CopyRates;
 import dev.semel.primary.port.Limits;
 import dev.semel.server.api.Caller;
 import dev.semel.server.api.NamedTokens;
@@ -59,6 +60,7 @@ public record ClusterFile(
     Duration erasureDelay,
     ReplicaSettings replicaSettings,
     long healAfterMillis,
+    CopyRates copyRates,
     List<NodeEntry> nodes,
     List<String> hostNames,
     List<Path> applications,
@@ -191,6 +193,9 @@ public record ClusterFile(
         wait(top, "heal-after", DEFAULT_HEAL_AFTER)
             .map(Duration::toMillis)
             .orElse(LivenessReport.NEVER),
+        new CopyRates(
+            bytesPerSecond(top, "heal-rate", CopyRates.DEFAULT.heal(), CopyRates.MOST.heal()),
+            bytesPerSecond(top, "move-rate", CopyRates.DEFAULT.move(), CopyRates.MOST.move())),
         nodes(top, webhookAddresses),
         top.texts("host-names"),
         top.paths("applications"),
@@ -239,6 +244,11 @@ public record ClusterFile(
           "must be as `semel backup detach` wrote it: the cluster's name, a hyphen, and letters or digits");
     }
     return name;
+  }
+
+  /** The file counts in MB a second. */
+  private static long bytesPerSecond(SettingsTable top, String name, long usual, long most) {
+    return 1_000_000L * top.number(name, 1, (int) (most / 1_000_000), (int) (usual / 1_000_000));
   }
 
   private static Duration erasureDelay(SettingsTable top) {

@@ -140,6 +140,14 @@ final class NodeMetrics implements MultiCollector {
             "handlers_barred_on_every_key",
             "Handlers that may not run at all.",
             now.handlersBarredOnEveryKey()),
+        gauge(
+            "key_maps_percent",
+            "How much of the heap's room for key maps it would need with a minority of nodes down.",
+            used.keyMapsPercent()),
+        gauge(
+            "groups_without_key_maps",
+            "Groups led here that look for every new key on the disk, for want of heap.",
+            used.groupsWithoutMaps()),
         gauge("map_version", "The version of this node's cluster map.", now.mapVersion()),
         gauge(
             "dead_nodes",

@@ -13,6 +13,7 @@ import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Disk;
 import dev.semel.storage.FileCheck;
+import dev.semel.storage.KeyMapUse;
 import dev.semel.storage.OrderedStore;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.blockfile.BlockFile;
@@ -302,6 +303,16 @@ public final class BlockStore implements StateStore {
   @Override
   public Map<Integer, Long> groupBytes() {
     return groupBytes;
+  }
+
+  @Override
+  public KeyMapUse keyMapUse() {
+    return keyMaps.use();
+  }
+
+  @Override
+  public boolean prepareToLead(int group) {
+    return keyMaps.prepareToLead(group(group));
   }
 
   @Override

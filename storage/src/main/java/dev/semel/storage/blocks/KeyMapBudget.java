@@ -2,12 +2,16 @@ package dev.semel.storage.blocks;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.storage.KeyMapUse;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -37,6 +41,12 @@ final class KeyMapBudget {
 
   private final long budgetBytes;
   private final Map<StoredGroup, Long> peekedNanos = new HashMap<>();
+
+  /** The groups that are about to be led here, until a review has noted them. */
+  private final Set<StoredGroup> expected = ConcurrentHashMap.newKeySet();
+
+  private volatile Set<StoredGroup> ledWithoutRoom = Set.of();
+  private volatile KeyMapUse use = KeyMapUse.NONE;
   private long reviewedNanos;
   private boolean isSettled;
 
@@ -44,11 +54,23 @@ final class KeyMapBudget {
     this.budgetBytes = budgetBytes;
   }
 
+  /** From any thread: as of the last review. */
+  KeyMapUse use() {
+    return use;
+  }
+
+  /** From any thread. See {@link dev.semel.storage.StateStore#prepareToLead}. */
+  boolean prepareToLead(StoredGroup group) {
+    expected.add(group);
+    return !group.needsMapping() || ledWithoutRoom.contains(group);
+  }
+
   /** Drops what no longer fits, takes at most one long step, and says whether it did. */
   boolean review(Collection<StoredGroup> groups, long nowNanos) {
     if (isSettled
         && nowNanos - reviewedNanos < REST_NANOS
-        && groups.stream().noneMatch(StoredGroup::awaitsMaps)) {
+        && groups.stream().noneMatch(StoredGroup::awaitsMaps)
+        && expected.stream().noneMatch(StoredGroup::needsMapping)) {
       return false;
     }
     reviewedNanos = nowNanos;
@@ -70,12 +92,17 @@ final class KeyMapBudget {
             .map(group -> claimOf(group, nowNanos))
             .sorted(Comparator.comparing(Claim::led).thenComparing(Claim::mapped).reversed())
             .toList();
+    long indexBytes = budgetBytes - room;
+    Set<StoredGroup> withoutRoom = new HashSet<>();
     Runnable step = null;
     for (Claim claim : claims) {
       if (step == null && claim.needsCount) {
         step = claim.group::countKeys;
       }
       if (claim.bytes > room) {
+        if (claim.led) {
+          withoutRoom.add(claim.group);
+        }
         if (claim.mapped) {
           claim.group.unmap();
         }
@@ -86,6 +113,16 @@ final class KeyMapBudget {
         step = claim.group::map;
       }
     }
+    ledWithoutRoom = withoutRoom;
+    use =
+        new KeyMapUse(
+            indexBytes,
+            claims.stream()
+                .filter(claim -> claim.group.committed() != null)
+                .map(Claim::bytes)
+                .sorted(Comparator.reverseOrder())
+                .toList(),
+            withoutRoom.size());
     if (step != null) {
       step.run();
     }
@@ -107,7 +144,8 @@ final class KeyMapBudget {
   }
 
   private Claim claimOf(StoredGroup group, long nowNanos) {
-    if (group.takePeeked()) {
+    boolean isExpected = expected.remove(group);
+    if (group.takePeeked() || isExpected) {
       peekedNanos.put(group, nowNanos);
     }
     Long peeked = peekedNanos.get(group);

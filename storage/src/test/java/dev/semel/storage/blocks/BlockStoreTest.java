@@ -17,6 +17,7 @@ import dev.semel.rows.Rows;
 import dev.semel.simulator.store.MemoryOrderedStore;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.KeyMapUse;
 import dev.semel.storage.Model;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.blockfile.FileAppender;
@@ -244,6 +245,29 @@ class BlockStoreTest {
       rig.maintain();
     }
     assertThat(rig.scans).isLessThan(20);
+  }
+
+  @Test
+  void aGroupThatIsAboutToBeLedTakesABackupsRoomAndSaysWhenItHasItsMaps() throws Exception {
+    StoreRig ample = filled(2_000);
+    ample.maintain();
+    KeyMapUse one = ample.store.keyMapUse();
+    StoreRig rig =
+        new StoreRig(FILE_BYTES, 2 * one.indexBytes() + one.groupBytes().getFirst() * 3 / 2);
+    write(rig, 0, 0, 2_000);
+    write(rig, 1, 0, 2_000);
+    rig.maintain();
+    assertThat(rig.store.keyMapUse().bytesToLead(2)).isEqualTo(2 * one.bytesToLead(1));
+
+    assertThat(rig.store.prepareToLead(1)).isFalse();
+    rig.store.maintain(0);
+    assertThat(rig.store.prepareToLead(1)).isTrue();
+    assertThat(rig.store.keyMapUse().ledWithoutMaps()).isZero();
+
+    assertThat(rig.store.prepareToLead(0)).isFalse();
+    rig.store.maintain(0);
+    assertThat(rig.store.prepareToLead(0)).as("nothing is gained by waiting").isTrue();
+    assertThat(rig.store.keyMapUse().ledWithoutMaps()).isOne();
   }
 
   @Test

@@ -90,6 +90,7 @@ final class LargeStoreBench {
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000,
         cpuNanos / 1e3 / (until - from) / groups / ORDERS,
         longestNanos / 1_000_000);
+    System.out.print(" " + store.keyMapUse() + ";");
   }
 
   /** The processor's caches are emptied now and then, as other work does on a loop. */

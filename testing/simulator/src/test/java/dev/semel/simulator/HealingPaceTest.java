@@ -38,8 +38,22 @@ class HealingPaceTest {
     assertThat(ratio).as("the node's whole rate would give 4").isBetween(1.7, 2.3);
   }
 
+  @Test
+  void bothRatesCanBeSet() {
+    HostSettings slowHealing = SETTINGS.with(new HostSettings.CopyRates(2_500, 4_000));
+    double ratio =
+        (double) simulatedNanosToCopy(slowHealing, Machine::kill)
+            / simulatedNanosToCopy(slowHealing, _ -> {});
+
+    assertThat(ratio).isBetween(1.45, 1.75);
+  }
+
   private static long simulatedNanosToCopy(Consumer<Machine> fateOfNode5) {
-    ScriptedCluster semel = new ScriptedCluster(6, 1, SETTINGS);
+    return simulatedNanosToCopy(SETTINGS, fateOfNode5);
+  }
+
+  private static long simulatedNanosToCopy(HostSettings settings, Consumer<Machine> fateOfNode5) {
+    ScriptedCluster semel = new ScriptedCluster(6, 1, settings);
     semel.assign(List.of(List.of(1, 2, 3, 4, 5)), Set.of());
     for (int i = 0; i < 200; i++) {
       semel.store(0, 2_000);

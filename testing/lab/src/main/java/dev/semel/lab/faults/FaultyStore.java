@@ -2,6 +2,7 @@ package dev.semel.lab.faults;
 
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
+import dev.semel.storage.KeyMapUse;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Checkpoint;
 import java.io.IOException;
@@ -70,6 +71,16 @@ record FaultyStore(StateStore real, FaultInjector injector) implements StateStor
   @Override
   public long bytesOnDisk() {
     return real.bytesOnDisk();
+  }
+
+  @Override
+  public KeyMapUse keyMapUse() {
+    return real.keyMapUse();
+  }
+
+  @Override
+  public boolean prepareToLead(int group) {
+    return real.prepareToLead(group);
   }
 
   @Override

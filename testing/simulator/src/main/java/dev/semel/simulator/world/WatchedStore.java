@@ -7,6 +7,7 @@ import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
+import dev.semel.storage.KeyMapUse;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.blocks.BlockStore;
 import dev.semel.vsr.log.Checkpoint;
@@ -130,6 +131,16 @@ final class WatchedStore implements StateStore {
   @Override
   public long bytesOnDisk() {
     return store.bytesOnDisk();
+  }
+
+  @Override
+  public KeyMapUse keyMapUse() {
+    return store.keyMapUse();
+  }
+
+  @Override
+  public boolean prepareToLead(int group) {
+    return store.prepareToLead(group);
   }
 
   @Override
