@@ -63,6 +63,20 @@ final class NodesCommand {
   }
 
   @Command(
+      name = "grow",
+      description = {
+        "Gives every group five members, in a cluster that was founded on fewer nodes.",
+        "It first adds the running nodes that are named. This cannot be undone."
+      })
+  void grow(
+      @Parameters(paramLabel = "ID", arity = "0..*", description = IDS) @Nullable List<Integer> ids)
+      throws Exception {
+    carryOut(
+        (map, file) ->
+            MapChanges.grow(map, ids == null ? List.of() : ids.stream().map(file::node).toList()));
+  }
+
+  @Command(
       name = "remove",
       description = "Moves all replicas off some nodes, running or not, and then forgets them.")
   void remove(@Parameters(paramLabel = "ID", arity = "1..*", description = IDS) List<Integer> ids)

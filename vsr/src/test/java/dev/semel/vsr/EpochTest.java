@@ -37,6 +37,20 @@ class EpochTest extends Script {
   }
 
   @Test
+  void aGroupGrowsUnderItsPrimaryAndThenNeedsTheLargerMajority() {
+    catchLearnerUp();
+    a.replica.primaryRole().addMember(learner.self);
+    runMillis(500);
+    assertThat(primary()).isSameAs(a);
+    assertThat(a.replica.members().size()).isEqualTo(6);
+
+    cutOff(d, e, learner);
+    a.append("x");
+    runMillis(100);
+    assertThat(a.committed()).doesNotContain("x");
+  }
+
+  @Test
   void noDecisionFollowsAReconfiguration() {
     catchLearnerUp();
     a.replica.primaryRole().replaceMember(e.self, learner.self);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ends a primary's view on purpose: to hand its group over, or to replace a member. */
+/** Ends a primary's view on purpose: to hand its group over, or to change its members. */
 final class PlannedChanges {
   private static final Logger LOG = LoggerFactory.getLogger(PlannedChanges.class);
 
@@ -128,9 +128,7 @@ final class PlannedChanges {
       inPlaceView = level == Integer.MAX_VALUE ? -1 : replica.view();
       inPlaceNews = news;
       cooldown.whileInPlace();
-    } else if (primaryRole.isCaughtUp(change.leaver())
-        && !cluster.assignment().dead().contains(change.leaver().node())
-        && !cooldown.isOver(engine.report().commands())) {
+    } else if (planner.isOptional(change) && !cooldown.isOver(engine.report().commands())) {
       return false;
     }
     if (change == null || !change.learner().equals(primaryRole.learner())) {
@@ -139,12 +137,21 @@ final class PlannedChanges {
         && prewarmer.expect(replica.log())
         && haveCallsEnded(engine)
         && tryQuiesce(engine, this::steer)) {
-      LOG.info(
-          "group {}: swapping {} in for {}", executor.group, change.learner(), change.leaver());
-      primaryRole.replaceMember(change.leaver(), change.learner());
+      reconfigure(primaryRole, change);
       onChange.run();
     }
     return change == null;
+  }
+
+  private void reconfigure(Primary primaryRole, Reconfiguration change) {
+    Member leaver = change.leaver();
+    if (leaver == null) {
+      LOG.info("group {}: adding {}", executor.group, change.learner());
+      primaryRole.addMember(change.learner());
+    } else {
+      LOG.info("group {}: swapping {} in for {}", executor.group, change.learner(), leaver);
+      primaryRole.replaceMember(leaver, change.learner());
+    }
   }
 
   private boolean haveCallsEnded(GroupEngine engine) {

@@ -1,5 +1,7 @@
 package dev.semel.host.membership;
 
+import static java.util.Objects.requireNonNull;
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.vsr.commit.Primary;
@@ -13,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, at a primary, which member to replace next. It keeps no state, so the next primary
+ * Decides, at a primary, which member to replace or add next. It keeps no state, so the next primary
  * carries on where this one stopped.
  */
 public record ReconfigurationPlanner(
@@ -22,7 +24,8 @@ public record ReconfigurationPlanner(
     Members members,
     Assignment assignment,
     ClusterHealth clusterHealth) {
-  public record Reconfiguration(Member leaver, Member learner) {}
+  /** There is no leaver if the group grows. */
+  public record Reconfiguration(@Nullable Member leaver, Member learner) {}
 
   /** The highest feature level that all who are sent the log support; 0 if one is down. */
   public int supportedFeatureLevel() {
@@ -40,7 +43,7 @@ public record ReconfigurationPlanner(
     // A learner with no room may never catch up, so it waits for all that have some. Of two
     // repairs, the one under way goes on, or each would keep undoing the other's copy. A member
     // that is to leave rejoins only if no successor can take its place.
-    return Stream.concat(rejoinings(), replacements())
+    return Stream.concat(Stream.concat(rejoinings(), replacements()), additions(featureLevel))
         .filter(step -> clusterHealth.featureLevelOf(step.learner()) >= featureLevel)
         .min(
             Comparator.comparing((Reconfiguration it) -> lacksRoom(it.learner()))
@@ -71,13 +74,34 @@ public record ReconfigurationPlanner(
         .filter(this::respectsZones)
         .sorted(
             Comparator.comparing((Reconfiguration it) -> !isRepair(it))
-                .thenComparing(it -> it.leaver().equals(clusterHealth.self()))
+                .thenComparing(it -> clusterHealth.self().equals(it.leaver()))
                 .thenComparingInt(it -> learners.indexOf(it.learner()))
-                .thenComparing(it -> primaryRole.isCaughtUp(it.leaver())));
+                .thenComparing(it -> primaryRole.isCaughtUp(requireNonNull(it.leaver()))));
+  }
+
+  /**
+   * The steps for a group that has too few members. One of four bears no more failures than one of
+   * three, and may not bear a zone's, so a group of three first needs all of its members.
+   */
+  private Stream<Reconfiguration> additions(int featureLevel) {
+    boolean isWhole = members.slots().stream().allMatch(it -> clusterHealth.of(it) != null);
+    List<Member> learners = learners();
+    boolean mayGoOn = members.size() % 2 == 0 || (isWhole && learners.size() >= Math.min(2, assigned().size() - members.size()));
+    if (members.size() >= assigned().size() || featureLevel < FeatureLevel.FEWER_CHOICES || !mayGoOn) {
+      return Stream.empty();
+    }
+    return learners.stream().map(it -> new Reconfiguration(null, it)).filter(this::respectsZones);
   }
 
   private boolean isRepair(Reconfiguration step) {
-    return clusterHealth.of(step.leaver()) == null;
+    return step.leaver() != null && clusterHealth.of(step.leaver()) == null;
+  }
+
+  /** Whether the step only moves a sound member, and so can wait. */
+  public boolean isOptional(Reconfiguration step) {
+    return step.leaver() != null
+        && primaryRole.isCaughtUp(step.leaver())
+        && !assignment.dead().contains(step.leaver().node());
   }
 
   private boolean lacksRoom(Member learner) {
@@ -106,7 +130,7 @@ public record ReconfigurationPlanner(
   private boolean respectsZones(Reconfiguration step) {
     String zone = assignment.zoneOf(step.learner().node());
     Predicate<Integer> inZone = node -> assignment.zoneOf(node).equals(zone);
-    return inZone.test(step.leaver().node())
+    return (step.leaver() != null && inZone.test(step.leaver().node()))
         || members.slots().stream().map(Member::node).filter(inZone).count()
             < assigned().stream().filter(inZone).count();
   }
@@ -121,11 +145,11 @@ public record ReconfigurationPlanner(
    * take it.
    */
   public boolean isReady(Reconfiguration change) {
-    if (change.leaver().equals(clusterHealth.self())
+    if (clusterHealth.self().equals(change.leaver())
         && members.slots().stream().filter(primaryRole::isCaughtUp).count() > 1) {
       return false;
     }
-    Members next = members.replaceMember(change.leaver(), change.learner());
+    Members next = change.leaver() == null ? members.addMember(change.learner(), 0) : members.replaceMember(change.leaver(), change.learner());
     return primaryRole.isCaughtUp(change.learner())
         && next.slots().stream().filter(primaryRole::isCaughtUp).count() >= next.majority();
   }

@@ -1,5 +1,6 @@
 package dev.semel.server.admin;
 
+import dev.semel.format.FeatureLevel;
 import static java.util.stream.Collectors.toSet;
 
 import dev.semel.format.Deployment;
@@ -291,6 +292,9 @@ public record ClusterStatus(
               + earlier
               + " run an earlier version, which cannot keep such a map; upgrade them first");
     }
+    if (next.groupSize() > map.groupSize()) {
+      next.living().forEach(this::checkCanGrow);
+    }
     for (Group group : groups()) {
       List<Integer> wanted = next.placement().get(group.group());
       if (Set.copyOf(wanted).equals(Set.copyOf(map.placement().get(group.group())))) {
@@ -302,7 +306,10 @@ public record ClusterStatus(
                 .formatted(group.group(), group.sound().size(), group.members().size()));
       }
       for (int node : wanted) {
-        if (!answers.containsKey(node) && !group.members().contains(node)) {
+        // A node that the present map has placed there takes on nothing by this change.
+        if (!answers.containsKey(node)
+            && !group.members().contains(node)
+            && !map.placement().get(group.group()).contains(node)) {
           throw new IllegalArgumentException(
               "node %d would take on replicas, but does not answer: %s"
                   .formatted(node, unreachable.get(node)));
@@ -312,6 +319,16 @@ public record ClusterStatus(
                   .formatted(node, group.group()));
         }
       }
+    }
+  }
+
+  /** An earlier release would ignore the new map, and all that follow it. */
+  private void checkCanGrow(NodeEntry node) {
+    NodeStatus answer = answers.get(node.id());
+    if (answer == null || answer.featureLevel() < FeatureLevel.FEWER_CHOICES) {
+      throw new IllegalArgumentException(
+          "groups get more members only while every node runs this version, and node %d %s"
+              .formatted(node.id(), answer == null ? "does not answer; start it, or replace it" : "runs an earlier one; upgrade it"));
     }
   }
 

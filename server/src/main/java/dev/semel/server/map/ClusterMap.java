@@ -194,18 +194,18 @@ public record ClusterMap(
         .toList();
   }
 
-  /** Whether the other map could follow this one: what founding fixed is the same in both. */
+  /** Whether the other map is of this cluster. Its groups never get fewer members. */
   public boolean canBecome(ClusterMap other) {
     return other.cluster.equals(cluster)
         && other.groups() == groups()
-        && other.groupSize() == groupSize();
+        && (other.version <= version || other.groupSize() >= groupSize());
   }
 
   public int groups() {
     return placement.size();
   }
 
-  /** How many members each group has. It is fixed when the cluster is founded. */
+  /** How many members each group is to have. */
   public int groupSize() {
     return placement.getFirst().size();
   }

@@ -25,6 +25,18 @@ public final class MapChanges {
     return placed(map, with(map.nodes(), addedNodes), dead, map.placement());
   }
 
+  /** Adds these nodes, if any, and gives every group five members. */
+  public static ClusterMap grow(ClusterMap map, List<NodeEntry> addedNodes) {
+    if (map.groupSize() == Placement.REPLICAS) {
+      return add(map, addedNodes);
+    }
+    List<NodeEntry> nodes = with(map.nodes(), addedNodes);
+    NodeEntry.checkDistinct(nodes);
+    Set<Integer> dead = new HashSet<>(map.dead());
+    addedNodes.forEach(node -> dead.remove(node.id()));
+    return led(map, spread(map, nodes, dead, Set.of(), Placement.widened(map.placement())));
+  }
+
   /** Gives a node other addresses, and changes nothing else. */
   public static ClusterMap readdress(ClusterMap map, NodeEntry moved) {
     List<NodeEntry> nodes = map.nodesAt(List.of(moved));
@@ -78,7 +90,7 @@ public final class MapChanges {
 
   /** Refuses to do without these nodes if the rest cannot hold the groups as safely. */
   static void checkRoomWithout(ClusterMap map, Set<Integer> absent) {
-    checkAsSafe(map, map.living().stream().filter(it -> !absent.contains(it.id())).toList());
+    checkAsSafe(map, map.living().stream().filter(it -> !absent.contains(it.id())).toList(), map.groupSize());
   }
 
   /** Gives a dead node's replicas to others, though to none that is absent, and moves no more. */
@@ -157,14 +169,13 @@ public final class MapChanges {
         nodes.stream()
             .filter(it -> it.state() != State.LEAVING && !dead.contains(it.id()))
             .toList();
-    checkAsSafe(map, living);
+    checkAsSafe(map, living, from.getFirst().size());
     return map.next(nodes, Placement.next(living, absent, from), dead, map.preferred());
   }
 
   /** Judges every change of the nodes that hold replicas, be it an operator's or healing's. */
-  private static void checkAsSafe(ClusterMap before, List<NodeEntry> living) {
-    int size = before.groupSize();
-    new Zones(living, size).checkAsSafeAs(new Zones(before.living(), size));
+  private static void checkAsSafe(ClusterMap before, List<NodeEntry> living, int size) {
+    new Zones(living, size).checkAsSafeAs(new Zones(before.living(), before.groupSize()));
     Placement.checkRoom(living, size);
   }
 

@@ -112,6 +112,17 @@ public final class Placement {
         .toList();
   }
 
+  /** Gives each group five slots. The new ones name no node, and so are filled next. */
+  static List<List<Integer>> widened(List<List<Integer>> current) {
+    return current.stream()
+        .map(
+            group ->
+                IntStream.range(0, REPLICAS)
+                    .mapToObj(slot -> slot < group.size() ? group.get(slot) : EMPTY)
+                    .toList())
+        .toList();
+  }
+
   /** Fills the slots of the nodes that are not listed, with nodes that are not absent. */
   static List<List<Integer>> refill(
       List<NodeEntry> nodes, Set<Integer> absent, List<List<Integer>> current) {

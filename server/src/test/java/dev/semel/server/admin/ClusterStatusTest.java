@@ -108,6 +108,14 @@ class ClusterStatusTest {
   }
 
   @Test
+  void ofTwoNewcomersThatDiedBeforeTheyJoinedOneCanBeReplaced() {
+    List.of(1, 2, 3, 4, 5, 8).forEach(node -> answer(node, null, MEMBERS));
+    ClusterStatus moving = new ClusterStatus(placedOn(1, 2, 3, 6, 7), answers, Map.of());
+
+    assertThatCode(() -> moving.checkSafe(placedOn(1, 2, 3, 8, 7))).doesNotThrowAnyException();
+  }
+
+  @Test
   void aNodeIsGivenNewAddressesOnlyIfItListensThere() {
     MEMBERS.forEach(node -> answer(node, null, MEMBERS));
     Address wrong = new Address("wrong", 2);

@@ -213,7 +213,7 @@ public final class Simulation {
   /**
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
    * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}, half of which are run
-   * again with a {@link Standby}. Every eighth has a {@link OnceRun}, and as many a run with ample
+   * again with a {@link Standby}. Every eighth has a {@link OnceRun}, as many have groups that grow, and as many a run with ample
    * limits. Another sixteenth has one of the runs of the package {@code scale}. Three in 32 also
    * have a run whose handlers are in a {@link FakeWorker}. The trace, if there is one, gets a line
    * for each thing that happens.
@@ -257,6 +257,12 @@ public final class Simulation {
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
       }
+      if (seed % 8 == 3) {
+        World growing = new World(seed, trace);
+        new Simulation(growing, ClusterShape.draw(growing.prng()).foundedSmall(), seed % 3 == 0, false).playAndGrow();
+        world.absorb(growing.digest());
+        world.coverage().add(Rare.MEMBER_ADDED, growing.coverage().count(Rare.MEMBER_ADDED));
+      }
       if (seed % 8 == 4) {
         World once = new World(seed, trace);
         new OnceRun(once).play();
@@ -281,6 +287,29 @@ public final class Simulation {
     }
     return new Verdict(
         seed, violation, world.steps(), world.now(), world.digest(), world.coverage());
+  }
+
+  /** The operator gives each group five members while faults strike, if enough nodes are left. */
+  private void playAndGrow() {
+    world.after(
+        world.prng().millis(500, 3_000),
+        () -> {
+          List<Integer> living =
+              cluster.machines().stream().filter(it -> !it.isDestroyed()).map(Machine::node).toList();
+          if (living.size() >= 5) {
+            cluster.assign(
+                cluster.assignment().groups().stream()
+                    .map(
+                        group ->
+                            Stream.concat(group.stream(), world.prng().shuffled(living).stream())
+                                .distinct()
+                                .limit(5)
+                                .toList())
+                    .toList(),
+                cluster.assignment().draining());
+          }
+        });
+    play();
   }
 
   private void play() {

@@ -289,6 +289,12 @@ public final class Primary implements Role, PrimaryLog, Echoes {
     reconfigure(state.members().replaceMember(leaver, learner));
   }
 
+  /** Ends the epoch, giving the learner a new slot. Nothing more may be appended. */
+  public void addMember(Member learner) {
+    check(isServing(), "only a serving primary reconfigures");
+    reconfigure(state.members().addMember(learner, view));
+  }
+
   /** Ends the view in favour of a member, once the log has committed. Nothing more is appended. */
   public void handOverTo(Member member) {
     check(isServing(), "only a serving primary hands over");

@@ -1,5 +1,6 @@
 package dev.semel.vsr.log;
 
+import java.util.Collections;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
@@ -10,7 +11,7 @@ import java.util.List;
  * Who votes in one epoch of a group. The epoch is the high half of every view number, so views only
  * rise when members change.
  *
- * @param slots five members, or fewer in a development cluster; the order picks the primaries
+ * @param slots five members, or fewer in a cluster that began small; the order picks the primaries
  */
 public record Members(int epoch, List<Member> slots) {
   public Members {
@@ -66,6 +67,18 @@ public record Members(int epoch, List<Member> slots) {
     Invariant.check(contains(leaver) && !contains(learner), "a reconfiguration changes one member");
     List<Member> next = new ArrayList<>(slots);
     next.set(slots.indexOf(leaver), learner);
+    return new Members(epoch + 1, next);
+  }
+
+  /**
+   * The next epoch, with one member more. The slots are turned so that the view of the entry still
+   * names its primary, who therefore leads first.
+   */
+  public Members addMember(Member learner, long view) {
+    Invariant.check(!contains(learner), "a reconfiguration changes one member");
+    List<Member> next = new ArrayList<>(slots);
+    next.add(learner);
+    Collections.rotate(next, (int) (view % next.size() - view % size()));
     return new Members(epoch + 1, next);
   }
 

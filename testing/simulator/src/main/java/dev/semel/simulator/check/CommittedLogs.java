@@ -157,6 +157,13 @@ public final class CommittedLogs implements Checker {
     if (entry.kind() == Entry.Kind.VIEW_START) {
       world.reached(Rare.VIEW_STARTED);
     }
+    if (after.size() != before.size()) {
+      if (after.size() != before.size() + 1 || !after.slots().containsAll(before.slots())) {
+        throw new Violation("a group grows by one member", before + " became " + after);
+      }
+      world.reached(Rare.MEMBER_ADDED);
+      return;
+    }
     for (int slot = 0; slot < before.size(); slot++) {
       if (!before.slots().get(slot).equals(after.slots().get(slot))) {
         boolean sameNode = before.slots().get(slot).node() == after.slots().get(slot).node();

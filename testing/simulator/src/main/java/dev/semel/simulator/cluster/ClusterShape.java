@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param moveGapNanos the longest time between two moves of a node's groups between its loops. With
  *     0, only the host moves them, and every node has exactly {@code loops} loops.
  * @param missChance how often a row is not in memory
+ * @param groupSize the members of each group at first. Faults keep within what so many can bear.
  */
 public record ClusterShape(
     int nodes,
@@ -35,7 +36,13 @@ public record ClusterShape(
     HostSettings host,
     BlockStore.Settings store,
     Limits limits,
-    List<Destination> destinations) {
+    List<Destination> destinations,
+    int groupSize) {
+
+  /** With as many members a group as `semel init` gives. */
+  public ClusterShape(int nodes, int groups, int loops, long moveGapNanos, long networkNanos, long syncNanos, double missChance, HostSettings host, BlockStore.Settings store, Limits limits, List<Destination> destinations) {
+    this(nodes, groups, loops, moveGapNanos, networkNanos, syncNanos, missChance, host, store, limits, destinations, Math.min(5, nodes));
+  }
 
   public static ClusterShape draw(Prng prng) {
     return new ClusterShape(
@@ -73,8 +80,9 @@ public record ClusterShape(
             .toList());
   }
 
-  public int groupSize() {
-    return Math.min(5, nodes);
+  /** At least five nodes, whose groups begin with three members. */
+  public ClusterShape foundedSmall() {
+    return new ClusterShape(Math.max(5, nodes), groups, loops, moveGapNanos, networkNanos, syncNanos, missChance, host, store, limits, destinations, 3);
   }
 
   public List<Provider> providers() {

@@ -29,7 +29,7 @@ record Moves(FaultContext context, BadDiskBudget budget) {
   }
 
   void placeAnew() {
-    int size = context.cluster.shape().groupSize();
+    int size = assignedSize();
     context.cluster.assign(
         context.cluster.assignment().groups().stream()
             .map(_ -> context.prng.shuffled(living()).subList(0, size))
@@ -42,10 +42,14 @@ record Moves(FaultContext context, BadDiskBudget budget) {
   }
 
   private void destroy(Machine victim) {
-    if (living().size() > context.cluster.shape().groupSize() && budget.spendOn(victim)) {
+    if (living().size() > assignedSize() && budget.spendOn(victim)) {
       victim.destroy();
       context.after(context.span(), () -> moveOff(victim));
     }
+  }
+
+  private int assignedSize() {
+    return context.cluster.assignment().groups().getFirst().size();
   }
 
   private List<Integer> living() {
