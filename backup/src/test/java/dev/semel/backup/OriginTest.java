@@ -104,6 +104,6 @@ class OriginTest {
         });
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    return new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret");
+    return new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret", null);
   }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,10 +68,45 @@ class StoresTest {
     }
   }
 
+  @Test
+  void aWriteHasTheChecksumThatALockedBucketNeedsWhateverTheMachinesSettingsSay()
+      throws IOException {
+    List<String> checksums = new CopyOnWriteArrayList<>();
+    HttpServer bucket =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bucket.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            checksums.add(String.valueOf(exchange.getRequestHeaders().getFirst("content-md5")));
+            exchange.sendResponseHeaders(412, -1);
+          }
+        });
+    bucket.start();
+    List<String> settings = List.of("aws.useDualstackEndpoint", "aws.useFipsEndpoint");
+    settings.forEach(name -> System.setProperty(name, "true"));
+    try {
+      assertThat(storeAt(bucket).putIfAbsent("plan", "abc".getBytes(UTF_8))).isFalse();
+      assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    } finally {
+      settings.forEach(System::clearProperty);
+      bucket.stop(0);
+    }
+  }
+
+  @Test
+  void anAuthorityThatIsNoCertificateIsRefusedByName(@TempDir Path folder) throws IOException {
+    Path empty = Files.createFile(folder.resolve("ca.pem"));
+
+    assertThatThrownBy(new BucketStore.Access(null, "here", () -> "a", () -> "b", empty)::connect)
+        .hasMessageContainingAll("backup.tls.authority", "ca.pem");
+  }
+
   private static BucketStore storeAt(HttpServer bucket) {
     URI endpoint = URI.create("http://127.0.0.1:" + bucket.getAddress().getPort());
     return new BucketStore(
-        new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret"), "semel", "");
+        new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret", null), "semel", "");
   }
 
   @Test

@@ -16,7 +16,8 @@ class GrowthTest extends ProcessTest {
   @Test
   void threeNodesGrowToFiveMembersWhileTheyServeAndThenBearTwoFailures() throws Exception {
     cluster.configure(SMALL, 3).startAll();
-    assertThat(Run.on(cluster, "nodes", "grow").exitedWith(2).err()).contains("3 nodes are too few");
+    assertThat(Run.on(cluster, "nodes", "grow").exitedWith(2).err())
+        .contains("3 nodes are too few");
     for (int node : List.of(4, 5)) {
       cluster.declare(node, "");
       cluster.start(node);
@@ -33,7 +34,8 @@ class GrowthTest extends ProcessTest {
       growth.join().succeeded();
       assertThat(cluster.await(ClusterStatus::healthy).groups())
           .allMatch(group -> group.members().size() == 5);
-      assertThat(Run.on(cluster, "nodes", "grow", "4", "5").succeeded().out()).contains("version 2");
+      assertThat(Run.on(cluster, "nodes", "grow", "4", "5").succeeded().out())
+          .contains("version 2");
 
       cluster.node(1).kill();
       cluster.node(2).kill();
@@ -44,7 +46,8 @@ class GrowthTest extends ProcessTest {
 
   /** It is refused unless every earlier command has run exactly once. */
   private static void advance(SemelClient client, int version) {
-    byte[] body = "{\"expectedVersion\": %d, \"put\": {\"n\": 1}}".formatted(version).getBytes(UTF_8);
+    byte[] body =
+        "{\"expectedVersion\": %d, \"put\": {\"n\": 1}}".formatted(version).getBytes(UTF_8);
     Call call = Call.command("outbox", "counter", "transact", "c" + version, body);
     assertThat(client.send(call).join().status()).isEqualTo(200);
   }

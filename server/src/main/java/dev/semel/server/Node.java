@@ -45,6 +45,7 @@ import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.tracing.Tracing;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.rocks.StoreFolder;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -106,6 +107,7 @@ public final class Node implements AutoCloseable {
   private volatile boolean stopping;
 
   private Node(NodeOptions options, Ports ports, Jit jit) throws IOException {
+    StoreFolder.loadNativeCode();
     self = options.self();
     listed = options.file().nodes();
     servedNames = options.file().servedNames();

@@ -1,15 +1,25 @@
 package dev.semel.backup.store;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -19,11 +29,14 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects in an S3-compatible bucket that has conditional writes. */
 public final class BucketStore implements ObjectStore {
@@ -42,16 +55,21 @@ public final class BucketStore implements ObjectStore {
    * How to reach a bucket. The keys are asked for with each request, so they can be rotated.
    *
    * @param endpoint null for Amazon's own in that region
+   * @param authority a PEM file of the certificates to trust, or null for the JDK's
    */
   public record Access(
       @Nullable URI endpoint,
       String region,
       Supplier<String> accessKey,
-      Supplier<String> secretKey) {
+      Supplier<String> secretKey,
+      @Nullable Path authority) {
+    /** It takes no profile, proxy or choice of endpoints from the machine. */
     public S3Client connect() {
       return S3Client.builder()
           .defaultsMode(DefaultsMode.STANDARD)
           .region(Region.of(region()))
+          .dualstackEnabled(false)
+          .fipsEnabled(false)
           .endpointOverride(endpoint())
           .forcePathStyle(endpoint() != null)
           .credentialsProvider(
@@ -60,10 +78,11 @@ public final class BucketStore implements ObjectStore {
           .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
           .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
           .serviceConfiguration(it -> it.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-          .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
+          .httpClientBuilder(httpClient())
           .overrideConfiguration(
               it ->
-                  it.apiCallAttemptTimeout(LONGEST_ATTEMPT)
+                  it.defaultProfileFile(ProfileFile.aggregator().build())
+                      .apiCallAttemptTimeout(LONGEST_ATTEMPT)
                       .retryStrategy(
                           retries ->
                               retries
@@ -75,6 +94,43 @@ public final class BucketStore implements ObjectStore {
                                               && (refusal.isThrottlingException()
                                                   || isConflict(refusal)))))
           .build();
+    }
+
+    private Apache5HttpClient.Builder httpClient() {
+      Apache5HttpClient.Builder builder =
+          Apache5HttpClient.builder()
+              .socketTimeout(SILENCE)
+              .proxyConfiguration(
+                  ProxyConfiguration.builder().useEnvironmentVariableValues(false).build());
+      if (authority != null) {
+        TrustManager[] trusting = trusting(authority);
+        builder.tlsTrustManagersProvider(() -> trusting);
+      }
+      return builder;
+    }
+
+    private static TrustManager[] trusting(Path file) {
+      try (InputStream pem = Files.newInputStream(file)) {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+          trusted.setCertificateEntry("authority " + trusted.size(), each);
+        }
+        if (trusted.size() == 0) {
+          throw new CertificateException("it has none");
+        }
+        TrustManagerFactory factory =
+            TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(trusted);
+        return factory.getTrustManagers();
+      } catch (IOException | GeneralSecurityException e) {
+        throw new IllegalArgumentException(
+            "backup.tls.authority must be a PEM file of certificates, and "
+                + file
+                + " is not: "
+                + e,
+            e);
+      }
     }
 
     /** Two conditional writes of one name overlapped. The pause must outlast the other write. */
@@ -97,8 +153,13 @@ public final class BucketStore implements ObjectStore {
   @Override
   public boolean putIfAbsent(String name, byte[] contents) throws IOException {
     try {
+      // A bucket with Object Lock needs a checksum, and every compatible server knows this one.
       client.putObject(
-          it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+          it ->
+              it.bucket(bucket)
+                  .key(prefix + name)
+                  .ifNoneMatch("*")
+                  .contentMD5(Md5Utils.md5AsBase64(contents)),
           RequestBody.fromBytes(contents));
       return true;
     } catch (SdkException e) {

@@ -1,6 +1,7 @@
 package dev.semel.host.membership;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
@@ -15,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, at a primary, which member to replace or add next. It keeps no state, so the next primary
- * carries on where this one stopped.
+ * Decides, at a primary, which member to replace or add next. It keeps no state, so the next
+ * primary carries on where this one stopped.
  */
 public record ReconfigurationPlanner(
     int group,
@@ -86,8 +87,12 @@ public record ReconfigurationPlanner(
   private Stream<Reconfiguration> additions(int featureLevel) {
     boolean isWhole = members.slots().stream().allMatch(it -> clusterHealth.of(it) != null);
     List<Member> learners = learners();
-    boolean mayGoOn = members.size() % 2 == 0 || (isWhole && learners.size() >= Math.min(2, assigned().size() - members.size()));
-    if (members.size() >= assigned().size() || featureLevel < FeatureLevel.FEWER_CHOICES || !mayGoOn) {
+    boolean mayGoOn =
+        members.size() % 2 == 0
+            || (isWhole && learners.size() >= Math.min(2, assigned().size() - members.size()));
+    if (members.size() >= assigned().size()
+        || featureLevel < FeatureLevel.FEWER_CHOICES
+        || !mayGoOn) {
       return Stream.empty();
     }
     return learners.stream().map(it -> new Reconfiguration(null, it)).filter(this::respectsZones);
@@ -149,7 +154,10 @@ public record ReconfigurationPlanner(
         && members.slots().stream().filter(primaryRole::isCaughtUp).count() > 1) {
       return false;
     }
-    Members next = change.leaver() == null ? members.addMember(change.learner(), 0) : members.replaceMember(change.leaver(), change.learner());
+    Members next =
+        change.leaver() == null
+            ? members.addMember(change.learner(), 0)
+            : members.replaceMember(change.leaver(), change.learner());
     return primaryRole.isCaughtUp(change.learner())
         && next.slots().stream().filter(primaryRole::isCaughtUp).count() >= next.majority();
   }

@@ -1,9 +1,9 @@
 package dev.semel.server.admin;
 
-import dev.semel.format.FeatureLevel;
 import static java.util.stream.Collectors.toSet;
 
 import dev.semel.format.Deployment;
+import dev.semel.format.FeatureLevel;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
@@ -328,7 +328,11 @@ public record ClusterStatus(
     if (answer == null || answer.featureLevel() < FeatureLevel.FEWER_CHOICES) {
       throw new IllegalArgumentException(
           "groups get more members only while every node runs this version, and node %d %s"
-              .formatted(node.id(), answer == null ? "does not answer; start it, or replace it" : "runs an earlier one; upgrade it"));
+              .formatted(
+                  node.id(),
+                  answer == null
+                      ? "does not answer; start it, or replace it"
+                      : "runs an earlier one; upgrade it"));
     }
   }
 

@@ -26,7 +26,11 @@ public final class BackupSettings {
   private static final Pattern BUCKET = Pattern.compile("s3://([A-Za-z0-9._-]+)(?:/(.+))?");
 
   private record BucketAccess(
-      @Nullable URI endpoint, String region, String accessKey, String secretKey) {}
+      @Nullable URI endpoint,
+      String region,
+      String accessKey,
+      String secretKey,
+      @Nullable Path authority) {}
 
   private final Secrets secrets;
   private final String url;
@@ -54,7 +58,8 @@ public final class BackupSettings {
                 table.has("endpoint") ? table.parsed("endpoint", BackupSettings::endpoint) : null,
                 table.text("region"),
                 table.text("access-key"),
-                table.text("secret-key"))
+                table.text("secret-key"),
+                table.has("tls") ? table.table("tls").path("authority") : null)
             : null;
   }
 
@@ -110,7 +115,8 @@ public final class BackupSettings {
     secret("access-key", given.accessKey());
     secret("secret-key", given.secretKey());
     return new BucketStore(
-        new BucketStore.Access(given.endpoint(), given.region(), accessKey, secretKey),
+        new BucketStore.Access(
+            given.endpoint(), given.region(), accessKey, secretKey, given.authority()),
         place.group(1),
         place.group(2) == null ? "" : place.group(2) + "/");
   }

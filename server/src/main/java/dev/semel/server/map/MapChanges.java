@@ -90,7 +90,10 @@ public final class MapChanges {
 
   /** Refuses to do without these nodes if the rest cannot hold the groups as safely. */
   static void checkRoomWithout(ClusterMap map, Set<Integer> absent) {
-    checkAsSafe(map, map.living().stream().filter(it -> !absent.contains(it.id())).toList(), map.groupSize());
+    checkAsSafe(
+        map,
+        map.living().stream().filter(it -> !absent.contains(it.id())).toList(),
+        map.groupSize());
   }
 
   /** Gives a dead node's replicas to others, though to none that is absent, and moves no more. */

@@ -27,6 +27,11 @@ final class NativeLibrary {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
         RocksDB.loadLibrary();
         loaded = true;
+      } catch (UnsatisfiedLinkError refusal) {
+        throw new IOException(
+            "native code cannot be loaded from the temporary folder %s (%s). If that is mounted noexec, name another with SEMEL_JAVA_OPTS=-Djava.io.tmpdir=DIR"
+                .formatted(folder.getParent(), refusal.getMessage()),
+            refusal);
       } finally {
         Folders.delete(folder);
       }

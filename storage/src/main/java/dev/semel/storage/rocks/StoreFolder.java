@@ -115,6 +115,15 @@ public final class StoreFolder implements Closeable {
     }
   }
 
+  /** Throws now what the first opening of a store would, if its native code cannot be loaded. */
+  public static void loadNativeCode() throws IOException {
+    try {
+      NativeLibrary.load();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
   /** The checkpoints of a store's last flush, read without opening it or writing anything. */
   public static Map<Integer, Checkpoint> checkpointsIn(Path folder)
       throws DamagedDisk, IOException {

@@ -77,7 +77,7 @@ public final class BucketServer implements AutoCloseable {
   }
 
   public BucketStore.Access access() {
-    return new BucketStore.Access(endpoint, REGION, () -> ACCESS_KEY, () -> SECRET_KEY);
+    return new BucketStore.Access(endpoint, REGION, () -> ACCESS_KEY, () -> SECRET_KEY, null);
   }
 
   /** The lines of a {@code [backup]} table that name the bucket. */

@@ -259,7 +259,9 @@ public final class Simulation {
       }
       if (seed % 8 == 3) {
         World growing = new World(seed, trace);
-        new Simulation(growing, ClusterShape.draw(growing.prng()).foundedSmall(), seed % 3 == 0, false).playAndGrow();
+        new Simulation(
+                growing, ClusterShape.draw(growing.prng()).foundedSmall(), seed % 3 == 0, false)
+            .playAndGrow();
         world.absorb(growing.digest());
         world.coverage().add(Rare.MEMBER_ADDED, growing.coverage().count(Rare.MEMBER_ADDED));
       }
@@ -295,7 +297,10 @@ public final class Simulation {
         world.prng().millis(500, 3_000),
         () -> {
           List<Integer> living =
-              cluster.machines().stream().filter(it -> !it.isDestroyed()).map(Machine::node).toList();
+              cluster.machines().stream()
+                  .filter(it -> !it.isDestroyed())
+                  .map(Machine::node)
+                  .toList();
           if (living.size() >= 5) {
             cluster.assign(
                 cluster.assignment().groups().stream()

@@ -1,10 +1,10 @@
 package dev.semel.vsr.log;
 
-import java.util.Collections;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**

@@ -40,8 +40,31 @@ public record ClusterShape(
     int groupSize) {
 
   /** With as many members a group as `semel init` gives. */
-  public ClusterShape(int nodes, int groups, int loops, long moveGapNanos, long networkNanos, long syncNanos, double missChance, HostSettings host, BlockStore.Settings store, Limits limits, List<Destination> destinations) {
-    this(nodes, groups, loops, moveGapNanos, networkNanos, syncNanos, missChance, host, store, limits, destinations, Math.min(5, nodes));
+  public ClusterShape(
+      int nodes,
+      int groups,
+      int loops,
+      long moveGapNanos,
+      long networkNanos,
+      long syncNanos,
+      double missChance,
+      HostSettings host,
+      BlockStore.Settings store,
+      Limits limits,
+      List<Destination> destinations) {
+    this(
+        nodes,
+        groups,
+        loops,
+        moveGapNanos,
+        networkNanos,
+        syncNanos,
+        missChance,
+        host,
+        store,
+        limits,
+        destinations,
+        Math.min(5, nodes));
   }
 
   public static ClusterShape draw(Prng prng) {
@@ -82,7 +105,19 @@ public record ClusterShape(
 
   /** At least five nodes, whose groups begin with three members. */
   public ClusterShape foundedSmall() {
-    return new ClusterShape(Math.max(5, nodes), groups, loops, moveGapNanos, networkNanos, syncNanos, missChance, host, store, limits, destinations, 3);
+    return new ClusterShape(
+        Math.max(5, nodes),
+        groups,
+        loops,
+        moveGapNanos,
+        networkNanos,
+        syncNanos,
+        missChance,
+        host,
+        store,
+        limits,
+        destinations,
+        3);
   }
 
   public List<Provider> providers() {
