@@ -39,9 +39,9 @@ Groups with equal load get there in the same round, and a round of 9 s refuses c
 
 The price is a second dependent load, 0.5 µs an order in a small store and 5 at a billion. Writing saves 1 µs on five replicas. A false match used to send its command to a reader. The loop now settles it from the page cache if it can.
 
-## The cliffs that remain
+## The cliffs
 
-These follow by arithmetic from about 12 bytes of key maps for each order, and about 450 MB of room for them in a heap of 4 GB. The room grows with the heap.
+These were the cliffs before the change below. They follow by arithmetic from about 12 bytes of key maps for each order, and about 450 MB of room for them in a heap of 4 GB. The room grows with the heap.
 
 | Retained orders for each 4 GB of heap | Beyond that |
 |---|---|
@@ -49,3 +49,20 @@ These follow by arithmetic from about 12 bytes of key maps for each order, and a
 | 150 million with a node down, 190 with none | Some primaries have none, and always read so. That is 50 to 90 reads for each absent key, so the peak cannot be served. |
 
 A billion orders on five nodes thus need heaps of about 24 GB, and a take-over is slow for 5 s a group. Storing the maps in files of their own would cut that to one sequential read, and is the next thing to try.
+
+## A week of orders with two nodes down
+
+A node then leads 22 of 64 groups. `LargeStoreBench` gave two groups their share of 140 million orders. Each needed 23.7 MB of maps, and 2 MB for its open files. We allowed 70 MB more for the indexes of row logs, which it has none of. That is 720 MB, against 671 in a heap of 4 GB. **This is arithmetic on two groups, and no cluster of that size was run.**
+
+| Option | Verdict |
+|---|---|
+| Let led groups overdraw the budget | All budgets together already fill the heap, and they fill just when two nodes are down. A third node that ran out of memory would stop its groups. |
+| Take the room from the log that is kept for lagging members | A node that was away for 10 s at the peak would need snapshots. |
+| Seal open files early to make room | It frees 130 MB at most, and replicas' files then differ. |
+| **A default heap of 4.5 GB, and two thirds of any heap beyond 4 GB for maps** | Chosen. Maps get 1,029 MB, so the week takes 70% of it. A node takes 0.5 GB more. A machine with under 9 GB gets less, and is warned. |
+
+The price is that other caches grow a third as fast with a large heap. A billion orders on five nodes now need about 9 GB with two down, where they needed 26.
+
+The status warns at 90% of the room, by the largest groups that a node may have to lead. It names the heap that leaves room for half as much again.
+
+**Hand-overs.** A group's maps took 1.2 s to build in that run, on a busy disk. A target now builds them when a hand-over is announced, and says so in its heartbeats. The giver waits for up to two minutes, unless it is stopping or in trouble. It does not wait for maps that have no room, since that would never end.

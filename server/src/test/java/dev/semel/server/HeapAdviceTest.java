@@ -7,11 +7,11 @@ import java.util.Collections;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** One of five nodes with 64 groups, whose sizes are those that LargeStoreBench has measured. */
+/** One of five nodes with 64 groups, of the sizes in journal/decisions/storage/large-stores.md. */
 class HeapAdviceTest {
   private static final Budget DEFAULT = new Budget(4608L << 20, 0);
   private static final long INDEX_BYTES = 200_000_000;
-  private static final long GROUP_BYTES_A_WEEK = 30_000_000;
+  private static final long GROUP_BYTES_A_WEEK = 24_000_000;
 
   @Test
   void theDefaultHeapCarriesAWeekOfOrdersWithTwoNodesDown() {
@@ -21,8 +21,8 @@ class HeapAdviceTest {
 
   @Test
   void theWarningComesBeforeTheMapsStopFittingAndNamesAHeapThatEndsIt() {
-    assertThat(adviceFor(DEFAULT, 1.2).percentAfterFailures()).isLessThan(100);
-    for (double weeks : new double[] {1.2, 7}) {
+    assertThat(adviceFor(DEFAULT, 1.45).percentAfterFailures()).isLessThan(100);
+    for (double weeks : new double[] {1.45, 7}) {
       String warning = adviceFor(DEFAULT, weeks).warning().orElseThrow();
       String named =
           Pattern.compile("-Xmx(\\d+)g").matcher(warning).results().toList().getFirst().group(1);
