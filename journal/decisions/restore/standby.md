@@ -28,15 +28,19 @@ We first meant only the first checkpoint to borrow. But a gap in the next half h
 
 ## Measured
 
-Three nodes and 16 groups, with the archive in a folder on the same machine, which was far too busy for its times to mean much. Each figure is of one run. The store had 1.04 million orders and 620 MiB.
+Three nodes and 16 groups, with the archive in a folder on the same machine. That was far too busy for its times to mean much, so these are counts, each of one run. Each cell has a store of 620 MiB, and then one of 1,200 MiB. **No store near 100 million orders was run, and no distant bucket.**
 
 | | Before | Borrowing alone | From a standby |
 |---|---|---|---|
-| The trial: MiB read; CPU seconds | 750; 29 | 750; 22 | 8; 2.6 |
-| The build | 908; 23 | 906; 19 | 459; 4.5 |
-| The first upload, MiB | 488 | 269 | 269 |
+| The trial, MiB read | 750; 1,333 | 750 | 8; 12 |
+| Its CPU, s | 29; 16 | 22 | 2.6; 1.8 |
+| The build, MiB read | 908; 1,488 | 906 | 459; 514 |
+| Its CPU, s | 23; 15 | 19 | 4.5; 3.3 |
+| The first upload, MiB | 488; 1,018 | 269 | 269; 508 |
 
-What is left of the build is the store's own check when it opens: 256 MiB and the open files. What is left of the upload is the open files, of up to 15 MiB for each group and bucket, and the permanent rows. **Permanent rows are in every checkpoint whole, so that part still grows with them.**
+What is left of the build is the store's own check when it opens: 256 MiB and the open files.
+
+We expected the upload to stay level too, and at these sizes it did not. Only the files of the old history's last checkpoints can be borrowed, and in the larger store those had 651 MiB. The rest is bounded by a group's 128 MiB of log between checkpoints, which these groups had hardly passed, and by its open files. By arithmetic that is at most about 4 GB for 64 groups, shared by all nodes, against 80 GB for a week of orders. **Permanent rows are in every checkpoint whole, so that part still grows with them.**
 
 ## What we got wrong, or nearly
 
