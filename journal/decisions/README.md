@@ -161,6 +161,7 @@
 | [Catching up](replication/catching-up.md) | in force |
 | [Chaining entries by hash](replication/hash-chain.md) | in force |
 | [Entries that cannot be read](replication/entries-that-cannot-be-read.md) | in force |
+| [From three members to five](replication/growing-a-group.md) | in force |
 | [Noticing a dead primary without election storms](replication/failure-detection.md) | in force |
 | [Old, damaged and empty disks](replication/old-and-empty-disks.md) | in force |
 | [Sleeping groups](replication/sleeping-groups.md) | in force |
