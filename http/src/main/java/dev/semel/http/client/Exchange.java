@@ -177,9 +177,14 @@ public abstract class Exchange implements ResponseHandler {
     return 0;
   }
 
+  /** As {@link #touch}, for what only {@link #writeFields} needs. */
+  protected int touchFields() {
+    return 0;
+  }
+
   /** As {@link #touch}, for all that its writing needs. */
   final int touchRequest() {
-    int sum = touch() + target.length();
+    int sum = touch() + touchFields() + target.length();
     for (int at = Math.min(requestLength, TOUCHED_BYTES) - 1; at >= 0; at -= CACHE_LINE_BYTES) {
       sum += requestBytes[requestOffset + at];
     }
@@ -291,6 +296,7 @@ public abstract class Exchange implements ResponseHandler {
       this.status = status;
       this.headers = headers.copy();
       this.body = newBody();
+      body.announce(headers.getLong(CONTENT_LENGTH, -1));
     }
   }
 

@@ -1,16 +1,21 @@
 package dev.semel.server.api;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a token's holder with no allocation, since every request passes here. Its time tells
- * nothing of a token: the hashes have a secret seed, and a match is confirmed in constant time. It
- * never changes.
+ * Finds a token's holder cheaply, since every request passes here. Its time tells nothing of a
+ * token: the hashes have a secret seed, and a match is confirmed in constant time. It never
+ * changes.
  */
 final class TokenTable {
+  private record Found(TokenTable table, String text, int from, int to, Caller caller) {}
+
+  private static final FastThreadLocal<@Nullable Found> LAST_FOUND = new FastThreadLocal<>();
+
   private final long seed = new SecureRandom().nextLong() | 1;
   private final long[] hashes;
   private final List<Map.Entry<String, Caller>> entries;
@@ -22,8 +27,29 @@ final class TokenTable {
         entries.stream().map(Map.Entry::getKey).mapToLong(it -> hash(it, 0, it.length())).toArray();
   }
 
-  /** Looks for the token that lies between two places in a text. */
+  /**
+   * Looks for the token that lies between two places in a text. Over HTTP/2, a connection's
+   * requests all show the very same string, which is then not read again.
+   */
+  @SuppressWarnings(
+      "ReferenceEquality") // Comparing the texts would take a time that tells of them.
   @Nullable Caller find(String text, int from, int to) {
+    Found last = LAST_FOUND.get();
+    if (last != null
+        && last.text == text
+        && last.table == this
+        && last.from == from
+        && last.to == to) {
+      return last.caller;
+    }
+    Caller caller = search(text, from, to);
+    if (caller != null) {
+      LAST_FOUND.set(new Found(this, text, from, to, caller));
+    }
+    return caller;
+  }
+
+  private @Nullable Caller search(String text, int from, int to) {
     long hash = hash(text, from, to);
     for (int i = 0; i < hashes.length; i++) {
       if (hashes[i] == hash && isEqual(entries.get(i).getKey(), text, from, to)) {

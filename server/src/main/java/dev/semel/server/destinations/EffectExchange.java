@@ -104,6 +104,13 @@ class EffectExchange extends Exchange {
     return (int) sequence + head.maxReplyBytes + (reply == null ? 0 : 1);
   }
 
+  @Override
+  protected int touchFields() {
+    return idempotencyKey == null || idempotencyKey.isEmpty()
+        ? 0
+        : idempotencyKey.charAt(idempotencyKey.length() - 1) + idempotencyKey.charAt(0);
+  }
+
   /** Takes a plain success without copying its headers. Any other reply is read in full. */
   @Override
   protected boolean onWhole(int status, Headers fields, byte[] bytes, int offset, int length) {

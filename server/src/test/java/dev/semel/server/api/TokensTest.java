@@ -76,6 +76,17 @@ class TokensTest {
   }
 
   @Test
+  void aConnectionThatRepeatsItsHeaderLosesAWithdrawnTokenAtOnce() throws IOException {
+    String header = "Bearer " + files.clientToken();
+    assertThat(tokens.callerOf(header)).isEqualTo(Caller.OF_CLIENT);
+
+    Files.writeString(file("client.token"), NEXT);
+    tokens.reload();
+
+    assertThat(tokens.callerOf(header)).isEqualTo(Caller.STRANGER);
+  }
+
+  @Test
   void aStaleNodeTokenRevivesNothingAndCertsRenewsIt() throws Exception {
     String leaked = files.operatorToken();
     Files.writeString(file("operator.token"), NEXT);
