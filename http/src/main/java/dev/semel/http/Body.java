@@ -12,12 +12,19 @@ public class Body {
 
   private byte[] bytes = EMPTY;
   private int length;
+  private int announced;
+
+  /** Lets a body that grows end in an array of its own length, which saves its last copy. */
+  public void announce(long contentLength) {
+    announced = (int) Math.min(contentLength, Integer.MAX_VALUE);
+  }
 
   /** Adds as much of a piece as the limit allows, and returns whether that was all of it. */
   public boolean fill(ByteBuf piece, int maxBytes) {
     int size = Math.min(piece.readableBytes(), maxBytes - length);
     if (length + size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(length + size, Math.min(maxBytes, 2 * length)));
+      int most = announced >= length + size ? Math.min(announced, maxBytes) : maxBytes;
+      bytes = Arrays.copyOf(bytes, Math.max(length + size, Math.min(most, 2 * length)));
     }
     piece.getBytes(piece.readerIndex(), bytes, length, size);
     length += size;

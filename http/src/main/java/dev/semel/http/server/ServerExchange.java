@@ -54,6 +54,7 @@ abstract class ServerExchange implements Responder {
       int fieldBytes) {
     this(handler, budget, method, fieldBytes);
     arrival = new Arrival(target, headers, contentLength(headers), new Body());
+    arrival.body.announce(arrival.contentLength);
   }
 
   /** For a request that has come whole, and goes to {@link #serve}. */
