@@ -3,11 +3,15 @@ package dev.semel.receiver.http;
 import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.EffectId;
 import dev.semel.receiver.Source;
-import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /** Parses one header's value, strictly: each ID and number has exactly one spelling. */
 final class HeaderText {
   private static final int MAX_DIGITS = 19;
+
+  /** By character, its value as a hex digit in lower case, or -1. */
+  private static final int[] HEX_VALUES =
+      IntStream.range(0, 128).map("0123456789abcdef"::indexOf).toArray();
 
   private final String name;
   private final CharSequence text;
@@ -60,11 +64,16 @@ final class HeaderText {
 
   private Source readSource() throws BadRequest {
     long cluster = 0;
-    for (; at < Source.CLUSTER_DIGITS; at++) {
-      char digit = peek();
-      expect(isDigit(digit) || (digit >= 'a' && digit <= 'f'));
-      cluster = 16 * cluster + HexFormat.fromHexDigit(digit);
+    expect(text.length() >= Source.CLUSTER_DIGITS);
+    boolean isHex = true;
+    for (int i = 0; i < Source.CLUSTER_DIGITS; i++) {
+      char digit = text.charAt(i);
+      int value = digit < HEX_VALUES.length ? HEX_VALUES[digit] : -1;
+      isHex &= value >= 0;
+      cluster = 16 * cluster + value;
     }
+    expect(isHex);
+    at = Source.CLUSTER_DIGITS;
     expectDash();
     int group = (int) number(0, Integer.MAX_VALUE);
     expectDash();
@@ -75,8 +84,12 @@ final class HeaderText {
     int start = at;
     long number = 0;
     int end = start;
-    for (; end < text.length() && isDigit(text.charAt(end)); end++) {
-      number = 10 * number + (text.charAt(end) - '0');
+    for (int length = text.length(); end < length; end++) {
+      char digit = text.charAt(end);
+      if (!isDigit(digit)) {
+        break;
+      }
+      number = 10 * number + (digit - '0');
     }
     at = end;
     // A number of that many digits which is too large for a long has come out negative.

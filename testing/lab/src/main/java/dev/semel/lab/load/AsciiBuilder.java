@@ -24,20 +24,24 @@ final class AsciiBuilder {
 
   /** The number must not be negative. */
   AsciiBuilder append(int number) {
-    for (int rest = number; rest >= 10; rest /= 10) {
-      length++;
+    int end = length + 1;
+    for (long power = 10; power <= number; power *= 10) {
+      end++;
     }
-    int at = length++;
-    int rest = number;
-    do {
-      bytes[at--] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    } while (rest > 0);
+    for (int at = end - 1, rest = number; at >= length; at--, rest /= 10) {
+      bytes[at] = (byte) ('0' + rest % 10);
+    }
+    length = end;
     return this;
   }
 
-  void appendCharacter(byte character) {
-    bytes[length++] = character;
+  /** Appends up to ten characters of an alphabet of 64, each chosen by the next six bits. */
+  void appendChosen(byte[] alphabet, long bits, int count) {
+    int start = length;
+    for (int i = 0; i < count; i++) {
+      bytes[start + i] = alphabet[(int) (bits >>> (6 * i)) & 63];
+    }
+    length = start + count;
   }
 
   byte[] toBytes() {

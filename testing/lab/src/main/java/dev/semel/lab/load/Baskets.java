@@ -106,10 +106,8 @@ final class Baskets {
   }
 
   private void appendRandom(int characters) {
-    long bits = 0;
-    for (int i = 0; i < characters; i++) {
-      bits = i % 10 == 0 ? random.nextLong() : bits >>> 6;
-      json.appendCharacter(BASE_64[(int) (bits & 63)]);
+    for (int left = characters; left > 0; left -= 10) {
+      json.appendChosen(BASE_64, random.nextLong(), Math.min(left, 10));
     }
   }
 

@@ -138,11 +138,12 @@ final class FencedProvider implements Provider {
   }
 
   private static LedgerRecord.Answer inLedgerTerms(Answer answer) {
+    if (answer instanceof Answer.Accepted accepted) {
+      return accepted.outcome().status() < 300
+          ? LedgerRecord.Answer.DONE
+          : LedgerRecord.Answer.DECLINED;
+    }
     return switch (answer) {
-      case Answer.Accepted accepted ->
-          accepted.outcome().status() < 300
-              ? LedgerRecord.Answer.DONE
-              : LedgerRecord.Answer.DECLINED;
       case Answer.StaleView _ -> LedgerRecord.Answer.STALE_VIEW;
       case Refusal.LEASE_EXPIRED -> LedgerRecord.Answer.LEASE_EXPIRED;
       case Refusal.WRONG_STORE, Refusal.RESTORED, Refusal.UNAVAILABLE ->
