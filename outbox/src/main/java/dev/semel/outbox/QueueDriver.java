@@ -225,6 +225,12 @@ final class QueueDriver {
     return oldest == null ? 0 : nowNanos - oldest.answeredNanos();
   }
 
+  /** See {@link Outbox#owedSteps}. */
+  int owedSteps(long nowNanos) {
+    boolean callsWait = behindNanos(false, nowNanos) > 0 || !acknowledgements.hasRoom();
+    return (callsWait ? dispatcher.unsent() : 0) + acknowledgements.waiting();
+  }
+
   /** Whether it has work even if no effect is open. Rows of the index may outlive their effects. */
   boolean isUnfinished() {
     return unfinished || scheduler.failedEffects() > 0;

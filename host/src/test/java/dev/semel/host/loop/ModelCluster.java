@@ -166,11 +166,13 @@ final class ModelCluster {
     private void endRound() {
       long behindNanos = Math.max(ageNanos(calls), ageNanos(outcomes));
       mostBehindNanos = Math.max(mostBehindNanos, behindNanos);
-      long endNanos = nanos + admission.takeCallNanos(behindNanos);
+      double stepNanos = slowness * (CALLS_COST_NANOS + deferredNanos + OUTCOME_COST_NANOS) / 2.0;
+      long debtNanos = Admission.debtNanos(calls.size() + outcomes.size(), stepNanos, behindNanos);
+      long endNanos = nanos + admission.takeCallNanos(debtNanos);
       while (nanos < endNanos && calls.poll() != null) {
         call();
       }
-      TurnBudget budget = admission.beforeHandlers(behindNanos, nanos);
+      TurnBudget budget = admission.beforeHandlers(debtNanos, nanos);
       for (int left = outcomesATurn;
           left > 0 && budget.outcomes.leftNanos() > 0 && outcomes.poll() != null;
           left--) {
@@ -185,7 +187,7 @@ final class ModelCluster {
         runRequests(group, budget);
         group.precedence.after(budget, now);
       }
-      admission.afterHandlers(behindNanos, processorShare, nanos);
+      admission.afterHandlers(processorShare, nanos);
       if (budget.waiting() > 0 || !outcomes.isEmpty() || !calls.isEmpty()) {
         inbox.add(() -> {});
       }
