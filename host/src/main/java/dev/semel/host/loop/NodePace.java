@@ -13,7 +13,12 @@ final class NodePace {
   /** How many loops' whole time the node's work takes. */
   private final MovingAverage work = new MovingAverage(Placement.WORK_MEMORY_NANOS);
 
+  private final double slowestWork;
   private boolean apart;
+
+  NodePace(int loops) {
+    slowestWork = Math.min(loops, Pace.SLOWEST_WORK);
+  }
 
   void review(long periodNanos, long busyNanos) {
     work.add((double) busyNanos / periodNanos, periodNanos);
@@ -25,10 +30,10 @@ final class NodePace {
     return apart;
   }
 
-  /** For a loop that holds primaries. */
+  /** For a loop that holds primaries. Waiting saves little until the work is near its slowest. */
   long intervalNanos() {
-    double nanos = (work.value() - Pace.PROMPT_WORK) * Pace.INTERVAL_A_LOOP_NANOS;
-    return Math.clamp((long) nanos, 0, Pace.LONGEST_INTERVAL_NANOS);
+    double share = Math.min(1, work.value() / slowestWork);
+    return (long) (Pace.LONGEST_INTERVAL_NANOS * share * share);
   }
 
   /** For the replication loop while it holds none. A commit passes through three of its turns. */
