@@ -48,8 +48,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupEngine {
   /**
-   * Messages get this long in a turn. The rest wait for the next turn, so that the loop's sockets
-   * and its other groups are not kept waiting.
+   * One group's messages get at most this long in a turn, and those of all the loop's groups twice
+   * that. All its timers get as long as this. The rest wait, so that the loop's sockets do not.
    */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -252,7 +252,7 @@ public final class GroupEngine {
         new WorkSource(
             parts.messages::hasWork,
             parts.runner::runMessages,
-            _ -> new Share(SLICE_NANOS),
+            it -> it.partOf(2 * SLICE_NANOS, SLICE_NANOS),
             SLICE_NANOS),
         new WorkSource(
             parts.pending::hasWorkToResume,
@@ -267,7 +267,7 @@ public final class GroupEngine {
         new WorkSource(
             () -> hasDueTimers(parts),
             hasTime -> fireTimers(parts, hasTime),
-            _ -> new Share(TIMERS_NANOS),
+            it -> it.partOf(SLICE_NANOS, TIMERS_NANOS),
             0));
   }
 

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * is used on that loop.
  */
 public final class TurnBudget {
+  private static final long LEAST_PART_NANOS = 20_000;
+
   /** The time for one kind of work. */
   public static final class Share {
     private final long nanos;
@@ -50,6 +52,7 @@ public final class TurnBudget {
   /** A request that is left over is refused if it has waited longer than this. */
   public final long patienceNanos;
 
+  private int primaries = 1;
   private int ran;
   private int refused;
   private int waiting;
@@ -65,6 +68,19 @@ public final class TurnBudget {
     earlyOutcomes = new Share(earlyNanos, outcomes);
     requests = new Share(requestNanos);
     this.patienceNanos = patienceNanos;
+  }
+
+  /** Says how many primaries have a part in this turn. */
+  public void shareAmong(int count) {
+    primaries = Math.max(1, count);
+  }
+
+  /**
+   * One primary's even part of a time that is for them all. It is enough to begin something, so
+   * that none is shut out.
+   */
+  Share partOf(long totalNanos, long mostNanos) {
+    return new Share(Math.clamp(totalNanos / primaries, LEAST_PART_NANOS, mostNanos));
   }
 
   public void onRun(int count) {

@@ -56,6 +56,9 @@ final class LoopPacking {
       busiest = loads[loop] > loads[busiest] ? loop : busiest;
       idlest = loads[loop] < loads[idlest] ? loop : idlest;
     }
+    if (loads[idlest] > Placement.FULL_SHARE) {
+      return false; // Full loops all seem alike, so their groups' shares are only noise.
+    }
     // Moving less than the gap narrows it. The margin keeps a group from going back and forth.
     double mostWork = loads[busiest] - loads[idlest] - Placement.EVEN_SHARE;
     int group = heaviestOn(busiest, mostWork / workATask);

@@ -128,6 +128,39 @@ class LoopPlacementTest {
   }
 
   @Test
+  void catchingUpAfterAHiccupAddsNoLoop() {
+    allowLoops(8);
+    Arrays.fill(demand, 0.06);
+    runSeconds(10);
+    long before = loopsInUse();
+    for (int hiccup = 0; hiccup < 10; hiccup++) {
+      Arrays.fill(demand, 0.12);
+      runPeriods(3);
+      Arrays.fill(demand, 0.06);
+      for (int period = 0; period < 30; period++) {
+        runPeriods(1);
+        assertThat(loopsInUse()).isEqualTo(before);
+      }
+    }
+  }
+
+  @Test
+  void nothingMovesWhileEveryLoopIsFull() {
+    Arrays.fill(demand, 0.2);
+    runSeconds(10);
+    moves = 0;
+    for (int second = 0; second < 60; second++) {
+      long[] tasks = new long[GROUPS];
+      Arrays.setAll(tasks, _ -> random.nextLong(9_000, 11_000) * random.nextInt(2, 4));
+      int[] wanted = placement.review(10 * PERIOD_NANOS, 30 * PERIOD_NANOS, 1, tasks, loopOf);
+      moves += Arrays.equals(wanted, loopOf) ? 0 : 1;
+      loopOf = wanted;
+    }
+
+    assertThat(moves).isLessThan(5);
+  }
+
+  @Test
   void aHotGroupGetsALoopToItself() {
     Arrays.fill(demand, 0.03);
     demand[4] = 0.7;
