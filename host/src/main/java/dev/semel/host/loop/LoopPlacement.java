@@ -75,7 +75,10 @@ final class LoopPlacement {
                 < Placement.FULL_SHARE + Placement.OVERHEAD_SHARE / (loopsInUse - 1);
     calmNanos = Math.max(0, calmNanos + (calm ? periodNanos : -periodNanos));
     boolean isShort = fullness(packing, loopsInUse) > Placement.FULL_SHARE;
-    shortNanos = isShort ? shortNanos + periodNanos : 0;
+    // The average stays high for a while after a hiccup, so this period must bear it out.
+    double ofAverage = (double) busyNanos / periodNanos / work.value();
+    boolean stillShort = fullness(packing, loopsInUse) * ofAverage > Placement.FULL_SHARE;
+    shortNanos = !isShort ? 0 : Math.max(0, shortNanos + (stillShort ? periodNanos : -periodNanos));
     if (isShort && (tookOver || shortNanos >= Placement.SHORT_NANOS)) {
       loopsInUse++;
       calmNanos = 0;
