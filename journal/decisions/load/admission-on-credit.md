@@ -1,6 +1,6 @@
 # Admission on credit
 
-Status: in force.
+Status: partly replaced by [Admission by debt](admission-by-debt.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Lateness keeps an overload going
 
-Status: in force.
+Status: replaced by [Admission by debt](admission-by-debt.md).
 
 ## The problem
 

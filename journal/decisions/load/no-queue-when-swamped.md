@@ -1,6 +1,6 @@
 # No queue while most requests are refused
 
-Status: in force.
+Status: replaced by [Admission by debt](admission-by-debt.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What makes the tail of the wait
 
-Status: partly replaced by [a loop for replication](a-loop-for-replication.md).
+Status: partly replaced by [A loop for replication](a-loop-for-replication.md).
 
 ## The problem
 
