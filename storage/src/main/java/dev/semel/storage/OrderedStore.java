@@ -28,6 +28,9 @@ public interface OrderedStore extends AutoCloseable {
 
   void sync();
 
+  /** See {@link StateStore#slowTo}. A store with no threads has nothing to do. */
+  default void slowTo(double share) {}
+
   /**
    * Rids the files of the deleted and replaced values in a range. It returns false if it was cut
    * short, as for want of room. A store that keeps no such values has nothing to do.

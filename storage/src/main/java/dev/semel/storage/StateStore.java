@@ -28,6 +28,12 @@ public interface StateStore extends AutoCloseable {
    */
   void write(int group, Checkpoint checkpoint, GroupChanges changes);
 
+  /**
+   * Lets the store's own threads write at this share of their full speed, above 0 and at most 1. It
+   * never blocks.
+   */
+  default void slowTo(double share) {}
+
   /** Makes every finished write durable, and lets the space of expired buckets be freed. */
   void flush();
 

@@ -160,6 +160,7 @@ public final class Checkpointer {
     } else {
       writers.trickle().limit(bytesPerSecond);
     }
+    store.slowTo(hurries ? 1 : rate.backgroundShare());
     boolean due =
         (now >= dueNanos || (caughtUp && !begunSinceCaughtUp)) && !isStandingStill(groups);
     if (!running && (due || wouldFreeMuch(groups))) {

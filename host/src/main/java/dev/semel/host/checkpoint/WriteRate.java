@@ -34,6 +34,7 @@ final class WriteRate {
 
   private final HostSettings settings;
   private double share = 1;
+  private double urgency = 1;
   private long reviewedNanos;
   private long seenLateNanos;
 
@@ -57,7 +58,12 @@ final class WriteRate {
     double needed =
         BACKLOGS_A_ROUND * unstoredBytes * SECONDS.toNanos(1) / settings.checkpointNanos();
     double excess = (double) backlogBytes / settings.checkpointBytes() - 2;
-    double urgency = Math.pow(MOST_URGENCY, Math.clamp(excess, 0, 1));
+    urgency = Math.pow(MOST_URGENCY, Math.clamp(excess, 0, 1));
     return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * share * urgency);
+  }
+
+  /** As of the last review, how much of their full speed flushes and compactions may have. */
+  double backgroundShare() {
+    return Math.min(1, share * urgency);
   }
 }

@@ -28,9 +28,11 @@ class WriteRateTest {
     run(30, 125, 0);
     assertThat(run(5, 75, 0)).isLessThan(0.1);
     assertThat(backlog).isGreaterThan(USUAL_BACKLOG);
+    assertThat(rate.backgroundShare()).isLessThan(0.3);
 
     assertThat(run(10, 125, 0)).as("while they catch up").isLessThan(0.1);
     run(20, 125, 0);
+    assertThat(rate.backgroundShare()).isOne();
     assertThat(backlog).isLessThan(USUAL_BACKLOG);
   }
 

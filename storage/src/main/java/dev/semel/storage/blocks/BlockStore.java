@@ -226,6 +226,11 @@ public final class BlockStore implements StateStore {
   }
 
   @Override
+  public void slowTo(double share) {
+    ordered.slowTo(share);
+  }
+
+  @Override
   public void flush() {
     flushWithout(null);
   }

@@ -155,6 +155,19 @@ final class RocksOrderedStore implements OrderedStore {
   }
 
   @Override
+  public void slowTo(double share) {
+    // The limiter has a lock, but no thread holds that while it waits or writes.
+    long stamp = life.tryReadLock();
+    if (stamp != 0) {
+      try {
+        tuning.writeRate.setBytesPerSecond((long) (share * RocksTuning.WRITTEN_BYTES_PER_SECOND));
+      } finally {
+        life.unlockRead(stamp);
+      }
+    }
+  }
+
+  @Override
   public boolean compact(byte[] from, byte[] until) {
     return !compactions.isPaused()
         && call(

@@ -37,7 +37,7 @@ final class RocksTuning implements AutoCloseable {
   private static final long DELETED_BYTES_PER_SECOND = 256 * MIB;
 
   /** Flushes and compactions write evenly, so that the log's syncs never queue behind a burst. */
-  private static final long WRITTEN_BYTES_PER_SECOND = 96 * MIB;
+  static final long WRITTEN_BYTES_PER_SECOND = 96 * MIB;
 
   private static final long REFILL_MICROS = 10_000;
 
@@ -59,13 +59,15 @@ final class RocksTuning implements AutoCloseable {
 
   final SstFileManager files = own(slowDeleter());
 
+  final RateLimiter writeRate = own(new RateLimiter(WRITTEN_BYTES_PER_SECOND, REFILL_MICROS));
+
   final Options options =
       own(new Options())
           // One flush and one compaction, so that only one compaction's room is ever needed.
           .setMaxBackgroundJobs(2)
           // Keep every file open, because a peek must not block to open one.
           .setMaxOpenFiles(-1)
-          .setRateLimiter(own(new RateLimiter(WRITTEN_BYTES_PER_SECOND, REFILL_MICROS)))
+          .setRateLimiter(writeRate)
           .setBytesPerSync(MIB / 2)
           .setCompactionReadaheadSize(MIB / 4)
           .setSstFileManager(files)

@@ -54,6 +54,17 @@ class RocksOrderedStoreTest {
     }
   }
 
+  @Test
+  void itsThreadsCanBeSlowedAndAClosedStoreIgnoresThat() throws Exception {
+    RocksTuning tuning = new RocksTuning(true);
+    RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE, tuning);
+    try (store) {
+      store.slowTo(0.25);
+      assertThat(tuning.writeRate.getBytesPerSecond()).isEqualTo(24 << 20);
+    }
+    store.slowTo(1);
+  }
+
   /** RocksDB fails a read that names a timestamp, since this store keeps none. */
   @Test
   void aPeekThatFailsIsNotTakenForAnAbsentRow() throws Exception {

@@ -16,6 +16,11 @@ record FaultyStore(StateStore real, FaultInjector injector) implements StateStor
   private static final int SYNCS_A_FLUSH = 7;
 
   @Override
+  public void slowTo(double share) {
+    real.slowTo(share);
+  }
+
+  @Override
   public void flush() {
     try {
       injector.checkSpace();
