@@ -34,7 +34,7 @@ KINDS = {
 CORES = ["loop", "store", "gc", "jit", "lab", "sys", "idle", "steal"]
 # The main classes of the processes whose pauses delay a request or a call. The audit's delay neither.
 ROLES = ["LabNode", "LoadCommand", "ServiceProcesses"]
-SUMMARY = re.compile(r"Orders|Wait|Send lag|Dispatch|An order|Threads|Views|Audit|At ")
+SUMMARY = re.compile(r"Orders|Wait|Send lag|Dispatch|An order|Threads|Views|Audit|At | +short_of_room")
 
 
 def read(path: Path) -> str:

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -128,6 +129,10 @@ public final class Gauges implements AutoCloseable {
     return strain.in(second);
   }
 
+  Optional<String> shortOfRoom() {
+    return strain.shortOfRoom();
+  }
+
   synchronized Use use() {
     Map<String, Double> cores = new TreeMap<>();
     labCpu.forEach((name, meter) -> cores.put(name, meter.perSecond() / 1e6));
@@ -175,6 +180,9 @@ public final class Gauges implements AutoCloseable {
       for (NodeStatus node : operator.clusterStatus().answers().values()) {
         read(node);
         strain.readTurnedAway(node.node(), node.counters().overloadRefusals(), askedMicros);
+        if (node.condition().shortOfRoom()) {
+          strain.readShortOfRoom(askedMicros);
+        }
       }
     } catch (IOException allDown) {
       // The next reading covers the gap.

@@ -60,6 +60,8 @@ public final class Reporter {
         .forEach((kind, used) -> threadMicros.put(kind.key(), round(used * 1e6 / ordersPerSecond)));
     Findings.Doubt doubt = findings.doubt();
     Findings.RestoreLoss loss = findings.restoreLoss();
+    Map<String, Object> allNotes = new LinkedHashMap<>(notes);
+    gauges.shortOfRoom().ifPresent(when -> allNotes.put("short_of_room", when));
     return new Report(
         run.seed(),
         misses.isEmpty(),
@@ -85,7 +87,7 @@ public final class Reporter {
         verdict,
         cores,
         events(marks),
-        notes,
+        allNotes,
         run.arguments(),
         run.warmUpSeconds(),
         run.durationSeconds(),

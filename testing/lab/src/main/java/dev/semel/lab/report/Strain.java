@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ final class Strain {
   private final Rises turnedAway = new Rises();
   private final Rises stealMillis = new Rises();
   private final Map<Long, LongSummaryStatistics> syncMicros = new HashMap<>();
+  private final NavigableSet<Long> shortSeconds = new TreeSet<>();
   private @Nullable SlowSyncs slowSyncs;
 
   Strain(long startMicros) {
@@ -52,6 +56,20 @@ final class Strain {
 
   synchronized void readTurnedAway(int node, long total, long micros) {
     turnedAway.read(node, total, micros);
+  }
+
+  /** Notes that a node has said that it is short of room. */
+  synchronized void readShortOfRoom(long micros) {
+    shortSeconds.add(Math.round((micros - startMicros) / 1e6));
+  }
+
+  /** A run that fills its disks looks like a collapse, so its report must say so. */
+  synchronized Optional<String> shortOfRoom() {
+    return shortSeconds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "for %d s from second %d, a node's disk was nearly full or its checkpoints far behind"
+                .formatted(shortSeconds.size(), shortSeconds.first()));
   }
 
   synchronized void readSteal(Path procStat, long micros) {

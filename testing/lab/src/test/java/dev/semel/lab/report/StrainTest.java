@@ -40,6 +40,16 @@ class StrainTest {
   }
 
   @Test
+  void aSecondCountsOnceHoweverManyNodesAreShortOfRoom() {
+    assertThat(strain.shortOfRoom()).isEmpty();
+    strain.readShortOfRoom(at(90));
+    strain.readShortOfRoom(at(90));
+    strain.readShortOfRoom(at(93.01));
+
+    assertThat(strain.shortOfRoom().orElseThrow()).startsWith("for 2 s from second 90,");
+  }
+
+  @Test
   void stealIsTheRiseOfTheWholeMachinesEighthFigure() throws IOException {
     Path stat = folder.resolve("stat");
     strain.readSteal(Files.writeString(stat, "cpu  1 2 3 4 5 6 7 800 9 10\ncpu0 1\n"), at(0));
