@@ -107,7 +107,8 @@ class StandbyTest extends ProcessTest {
     cluster.close();
 
     assertThat(restore(standby, 1).exitedWith(2).err()).contains("a drill would use up");
-    assertThat(restore(standby, 2, "--take-over").exitedWith(1).err()).contains("another process");
+    assertThat(restore(standby, 2, "--take-over").exitedWith(1).err())
+        .contains("stop its `semel restore --follow`");
     for (int node = 1; node <= 3; node++) {
       // The other followers end by themselves, once the first node has stored the plan.
       followers.get(node - 1).process().waitFor();

@@ -91,7 +91,12 @@ public final class DataFolder implements Closeable {
   private static DataFolder locked(Path root, FileChannel lock, boolean shared) throws IOException {
     if (lock.tryLock(0, Long.MAX_VALUE, shared) == null) {
       lock.close();
-      throw new IOException("another process is using the data folder " + root);
+      throw new IOException(
+          "another process is using the data folder "
+              + root
+              + (Files.exists(root.resolve(CURRENT).resolve(FOLLOWED))
+                  ? "; it is a standby's, so stop its `semel restore --follow` first"
+                  : ""));
     }
     return new DataFolder(root, lock);
   }

@@ -5,6 +5,7 @@ import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.primary.port.Result;
+import dev.semel.server.settings.BadSetting;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
@@ -17,6 +18,9 @@ import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.samplers.Sampler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -56,6 +60,18 @@ public final class Tracing {
   public Tracing(TracingSettings settings, int node, UnaryOperator<String> secrets) {
     var exporter = OtlpHttpSpanExporter.builder().setEndpoint(settings.endpoint());
     settings.headers().forEach((name, value) -> exporter.addHeader(name, secrets.apply(value)));
+    Path authority = settings.authority();
+    if (authority != null) {
+      try {
+        exporter.setTrustedCertificates(Files.readAllBytes(authority));
+      } catch (IOException | IllegalStateException e) {
+        throw new BadSetting(
+            "tracing.tls.authority must be a PEM file of certificates, and "
+                + authority
+                + " is not: "
+                + e);
+      }
+    }
     tracer =
         SdkTracerProvider.builder()
             .addResource(

@@ -1,8 +1,10 @@
 package dev.semel.server.tracing;
 
 import dev.semel.server.settings.SettingsTable;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table {@code tracing} of the cluster file. Tracing is off without it, since spans need a
@@ -10,9 +12,14 @@ import java.util.stream.Collectors;
  *
  * @param headers as written, with their references to secrets
  * @param share of the commands that come with no trace, those that begin one
+ * @param authority a PEM file of the certificates to trust, or null for the JDK's
  */
 public record TracingSettings(
-    String endpoint, Map<String, String> headers, String service, double share) {
+    String endpoint,
+    Map<String, String> headers,
+    String service,
+    double share,
+    @Nullable Path authority) {
   public static TracingSettings read(SettingsTable table) {
     String endpoint = table.text("endpoint").strip();
     if (!endpoint.matches("https?://[^/\\s]+(/\\S*)?")) {
@@ -29,6 +36,7 @@ public record TracingSettings(
         endpoint.replaceFirst("^(https?://[^/]+)/?$", "$1/v1/traces"),
         headers.names().stream().collect(Collectors.toMap(name -> name, headers::text)),
         table.text("service-name", "semel"),
-        Double.parseDouble(share));
+        Double.parseDouble(share),
+        table.has("tls") ? table.table("tls").path("authority") : null);
   }
 }

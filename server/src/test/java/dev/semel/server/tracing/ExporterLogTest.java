@@ -44,7 +44,8 @@ class ExporterLogTest {
     collector.start();
     try {
       String url = "http://localhost:" + collector.getAddress().getPort() + "/";
-      new Tracing(new TracingSettings(url, Map.of("x-key", "hunter2"), "semel", 1), 1, it -> it)
+      new Tracing(
+              new TracingSettings(url, Map.of("x-key", "hunter2"), "semel", 1, null), 1, it -> it)
           .startCommand("shop", "buy", 0, null)
           .span()
           .end();
