@@ -50,7 +50,7 @@ final class BusyQueues {
       long restNanos = (nowNanos - workedNanos[i]) / RESTS_IN_IDLE_TIME;
       if (nowNanos - tickedNanos[i] >= Math.min(restNanos, LONGEST_REST_NANOS)) {
         tickedNanos[i] = nowNanos;
-        all[i].driver().tick(nowNanos);
+        all[i].tick(nowNanos);
       }
     }
 

@@ -281,7 +281,7 @@ public final class DestinationQueues {
     if (queue == null) {
       then.run();
     } else {
-      queue.driver().cancel(sequence, then);
+      queue.cancel(sequence, then);
     }
   }
 

@@ -319,7 +319,7 @@ public final class Outbox {
     boolean outcomesAreBehind = behind && log.hasRoom();
     long nanos = 0;
     for (DestinationQueue queue : busy.list()) {
-      nanos = Math.max(nanos, queue.driver().behindNanos(outcomesAreBehind, nowNanos));
+      nanos = Math.max(nanos, queue.behindNanos(outcomesAreBehind, nowNanos));
     }
     return nanos;
   }
@@ -329,7 +329,7 @@ public final class Outbox {
     long nowNanos = ports.nanos();
     int steps = 0;
     for (DestinationQueue queue : busy.list()) {
-      steps += queue.driver().owedSteps(nowNanos);
+      steps += queue.owedSteps(nowNanos);
     }
     return steps;
   }
@@ -344,12 +344,12 @@ public final class Outbox {
    * Returns whether a client may be waiting for just this effect.
    */
   public boolean close(AnsweredCall outcome) {
-    return queueOf(outcome).driver().close(outcome);
+    return queueOf(outcome).close(outcome);
   }
 
   /** The same for an effect that an operator closes. */
   public boolean close(OpenEffect effect) {
-    return queueOf(effect).driver().close(effect);
+    return queueOf(effect).close(effect);
   }
 
   /** Queues an effect again whose outcome was taken, and cannot run now. */
@@ -369,13 +369,13 @@ public final class Outbox {
     firstToCall += ports.mayCall() ? 1 : 0;
     List<DestinationQueue> callers = busy.list();
     for (int i = 0; i < callers.size(); i++) {
-      callers.get(Math.floorMod(firstToCall + i, callers.size())).driver().onProgress(nowNanos);
+      callers.get(Math.floorMod(firstToCall + i, callers.size())).onProgress(nowNanos);
     }
   }
 
   public boolean needsPromptTicks() {
     for (DestinationQueue queue : busy.list()) {
-      if (queue.driver().needsPromptTicks()) {
+      if (queue.needsPromptTicks()) {
         return true;
       }
     }
@@ -422,7 +422,7 @@ public final class Outbox {
     ended.judgeAll();
     boolean finished = true;
     for (DestinationQueue queue : queues) {
-      finished &= queue.driver().finishCalls();
+      finished &= queue.finishCalls();
     }
     return finished;
   }
@@ -435,25 +435,24 @@ public final class Outbox {
     liftUnusedMarks();
     // The log may lack room for all. A new primary could not ask for an at-most-once answer again,
     // and would not believe a repeated keyed refusal, so those go first.
-    List.of(queues).forEach(queue -> queue.driver().logAnswers(effect -> effect.isUnrepeatable));
-    List.of(queues)
-        .forEach(queue -> queue.driver().logAnswers(effect -> !effect.answer().succeeded()));
-    List.of(queues).forEach(queue -> queue.driver().logAnswers(_ -> true));
+    List.of(queues).forEach(queue -> queue.logAnswers(effect -> effect.isUnrepeatable));
+    List.of(queues).forEach(queue -> queue.logAnswers(effect -> !effect.answer().succeeded()));
+    List.of(queues).forEach(queue -> queue.logAnswers(_ -> true));
   }
 
   /**
    * Removes the marks of effects that will not be sent soon. A fail-over would leave them in doubt.
    */
   public void liftUnusedMarks() {
-    List.of(queues).forEach(queue -> queue.driver().liftUnusedMarks());
+    List.of(queues).forEach(queue -> queue.liftUnusedMarks());
   }
 
   public void stop() {
-    List.of(queues).forEach(queue -> queue.driver().stop());
+    List.of(queues).forEach(queue -> queue.stop());
   }
 
   public long unloggedAnswers() {
-    return Stream.of(queues).mapToLong(queue -> queue.driver().unloggedAnswers()).sum();
+    return Stream.of(queues).mapToLong(queue -> queue.unloggedAnswers()).sum();
   }
 
   public long pendingOutcomes() {
