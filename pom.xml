@@ -131,12 +131,6 @@
         <version>1.5.7-9</version>
       </dependency>
       <dependency>
-        <groupId>software.amazon.cryptools</groupId>
-        <artifactId>AmazonCorrettoCryptoProvider</artifactId>
-        <version>2.5.0</version>
-        <classifier>linux-x86_64</classifier>
-      </dependency>
-      <dependency>
         <groupId>at.yawk.lz4</groupId>
         <artifactId>lz4-java</artifactId>
         <version>1.14.1</version>

@@ -5,7 +5,6 @@ import dev.semel.http.LiveTls;
 import dev.semel.http.TlsContents;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.security.Credentials;
-import dev.semel.server.security.NativeCipher;
 import dev.semel.server.security.TlsWatch;
 import dev.semel.server.security.TlsWatch.Rule;
 import java.io.IOException;
@@ -24,9 +23,6 @@ final class NodeTls {
 
   NodeTls(ClusterFile file, int node) throws IOException {
     Credentials credentials = file.credentials();
-    if (credentials != null) {
-      NativeCipher.install();
-    }
     own = credentials == null ? null : new LiveTls(credentials.mutualTls(node));
     watch.add(own, Rule.SIGNED_BY_ITS_AUTHORITY);
     trust = credentials == null ? null : credentials.trust();

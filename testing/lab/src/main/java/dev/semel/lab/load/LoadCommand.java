@@ -2,7 +2,6 @@ package dev.semel.lab.load;
 
 import dev.semel.lab.record.RunDescription.Phase;
 import dev.semel.server.map.Address;
-import dev.semel.server.security.NativeCipher;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -70,9 +69,6 @@ public final class LoadCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--part must be from 1 to --parts");
     }
     System.out.println("Seed " + workload.seed);
-    if (certificates != null) {
-      NativeCipher.install();
-    }
     var address = Address.parse(records).resolve();
     try (Load load =
         new Load(workload, part - 1, parts, Target.of(nodes, certificates), folder, address)) {

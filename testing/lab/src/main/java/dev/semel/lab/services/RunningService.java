@@ -11,7 +11,6 @@ import dev.semel.lab.record.RecordFile;
 import dev.semel.lab.record.RecordServer;
 import dev.semel.receiver.file.FileJournal;
 import dev.semel.receiver.file.JournalFiles;
-import dev.semel.server.security.NativeCipher;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -74,9 +73,6 @@ public final class RunningService implements AutoCloseable {
     synced.orTimeout(1, TimeUnit.MINUTES).join();
     handler = new ServiceHandler(settings, provider, journal, ledger);
     loops = Transport.loops(name, settings.threads());
-    if (settings.tls() != null) {
-      NativeCipher.install();
-    }
     // An HTTP/2 connection must have room for every call in doubt, while replies are held.
     ServerOptions options = new ServerOptions().tls(settings.tls()).maxStreams(1 << 20);
     server = HttpServer.start(loops, settings.listen(), options, handler);
