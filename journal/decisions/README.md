@@ -131,17 +131,19 @@
 | [Calls on a beat](network/calls-on-a-beat.md) | in force |
 | [Faults at the edge of HTTP](network/faults-at-the-edge-of-http.md) | in force |
 | [Fenced calls from a prepared head](network/prepared-calls.md) | in force |
+| [HTTP/2 messages in place](network/messages-in-place.md) | in force |
 | [How a call ends, and connections that go bad](network/how-a-call-ends.md) | in force |
 | [How a caller finds the primary](network/finding-the-primary.md) | in force |
 | [Late calls and long replies, at the socket](network/calls-at-the-socket.md) | in force |
-| [Reading HTTP/2 in one array](network/reading-http2.md) | in force |
 | [Retries that cannot multiply the load](network/client-retries.md) | in force |
 | [TLS files are read again, by one watch](network/tls-files-are-read-again.md) | in force |
 | [TLS in one array](network/tls-in-one-array.md) | in force |
 | [A call as two objects](network/a-call-as-two-objects.md) | partly replaced |
 | [One lean HTTP layer](network/http.md) | partly replaced |
+| [Reading HTTP/2 in one array](network/reading-http2.md) | partly replaced |
 | [Calls as slots](network/calls-as-slots.md) | replaced |
 | [One write a turn for a third party's calls](network/one-write-a-turn.md) | replaced |
+| [A native cipher for TLS](network/a-native-cipher.md) | rejected |
 
 ## Receivers
 

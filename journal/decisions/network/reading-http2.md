@@ -1,6 +1,6 @@
 # Reading HTTP/2 in one array
 
-Status: in force.
+Status: partly replaced by [HTTP/2 messages in place](messages-in-place.md).
 
 ## The problem
 

@@ -159,3 +159,22 @@ We first assumed that group *g* is led by node *g* mod 5. It is not, so the load
 
 The changes were not timed apart. With them and [the cheaper TLS](../network/tls-in-one-array.md), the lab took 59 µs an order at 40,000 a second on 16 cores, and 85 before at 33,000.
 That flatters them: the second run was five times as long, so its compilers count for less, and the first was being sampled.
+
+## A sixth attempt
+
+The aim was 30 µs, and was missed. At the peak the lab took 58 µs an order before and 47 after, in profiles on different hosts: services 36 and 28, the load 17 and 15, the audit 4.4 and 3.9.
+The workload, the delays, the syncs and the audit's checks are as before.
+
+| Change | By itself |
+|---|---|
+| Services [read a call where it lies](../network/messages-in-place.md), and use their batches of replies again | `ServiceCost`, now over TLS: 5.26 µs a call to 4.35, with a quarter as many collections |
+| A third party's keys lie beside their values, and all of its tables are read at once | Not timed. It matters once a run has filled several tables, which takes 40 s each. |
+| The Java client reads a usual answer without a JSON parser | 1.24 µs an order to 0.52, in those profiles |
+| It encodes its common headers once | 0.63 to 0.31 |
+| The audit reads 128 calls' orders ahead | `AuditCost`: 1.77 and 1.82 to 1.53 and 1.58 |
+| Fewer steps to write an order and to read an effect's ID | Not timed. The profile gave them 2.3. |
+
+Of the 47, the kernel and the syncs have 12, the compilers 2, TLS 3, and the receiver library 4. No other method has over 0.8. A total of 30 needs fewer writes and syncs, which would change the delays that the lab promises.
+
+**The lab's long pauses are harmless.** A trace showed pauses of up to 437 ms in the lab, and we feared for the p99. The long ones are the audit's, which times nothing. Even in a collapse the load paused for at most 6 ms.
+The services paused for 20 to 80 ms on overloaded cores, and for 3 on free ones, which can touch only the dispatch. `testing/trace.py` now shows the load and the services apart, and leaves the audit out.

@@ -24,3 +24,8 @@ on the node's class path, which skipped both the spare thread and the read-back.
 | **Any static field, set by reflection through the lab's fault file** | Nothing in the product. An experiment adds a field, and removes it with the losing side. |
 
 **What failed.** The two cost tools were single source files outside the build, and the split of the engine broke both without a sign. They now compile with the lab.
+
+## HTTP, a backup and the store
+
+`OrderCountsTest` also gives the same entries to a stand-in for a backup, which reads each from a prepare and checkpoints it into a real store. It pins the bytes that are sent, allocated and written.
+The replica and the shared log are left out, since they need threads and real time. `HttpCountsTest` puts limits on what each end of a call allocates over TLS.
