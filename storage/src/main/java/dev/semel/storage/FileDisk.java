@@ -108,8 +108,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void create(String name, long size) throws IOException {
     Files.createFile(folder.resolve(name));
-    if (size > MOST_FILLED_BYTES && PageCache.LINUX) {
-      allocate(folder.resolve(name), size);
+    if (size > MOST_FILLED_BYTES && PageCache.LINUX && allocate(folder.resolve(name), size)) {
       sync(name, () -> {});
       return;
     }
@@ -123,24 +122,20 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  private static void allocate(Path file, long size) throws IOException {
+  /** Returns false if that failed. Filling the file then says why, or works after all. */
+  private static boolean allocate(Path file, long size) {
     int error = -1;
     try (Arena arena = Arena.ofConfined()) {
       int descriptor =
           (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), Libc.O_RDWR_CLOEXEC);
       if (descriptor >= 0) {
-        do {
-          error = (int) Libc.POSIX_FALLOCATE.invokeExact(descriptor, 0L, size);
-        } while (error == Libc.EINTR);
+        error = (int) Libc.POSIX_FALLOCATE.invokeExact(descriptor, 0L, size);
         Libc.CLOSE.invokeExact(descriptor);
       }
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
-    if (error != 0) {
-      String why = error == Libc.ENOSPC ? "No space left on device" : "error " + error;
-      throw new IOException("cannot set " + size + " bytes aside for " + file + ": " + why);
-    }
+    return error == 0;
   }
 
   @Override

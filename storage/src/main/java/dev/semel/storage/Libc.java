@@ -12,8 +12,6 @@ import java.lang.invoke.MethodHandle;
 final class Libc {
   static final int O_RDONLY_CLOEXEC = 0x80000;
   static final int O_RDWR_CLOEXEC = 0x80002;
-  static final int EINTR = 4;
-  static final int ENOSPC = 28;
 
   static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));

@@ -24,13 +24,20 @@ final class WriteRate {
   /** Their share of that rate halves with this much lateness of the log. */
   private static final double HALVING_NANOS = MILLISECONDS.toNanos(40);
 
-  /** It doubles in this time. So on a full disk they make the log late for 5% of the time. */
+  /**
+   * It doubles in this time, and sooner as the backlog grows. So they put up with a log that is
+   * late for 5% of the time at first, and for 80% in the end. Its lateness may not be their doing.
+   */
   private static final double DOUBLING_NANOS = MILLISECONDS.toNanos(800);
 
   private static final double LEAST_SHARE = 1.0 / 8;
 
-  /** The rate rises by this factor, between twice the usual backlog and the one that refuses. */
+  /** Their tolerance, and then their rate, rise by this factor as the backlog grows. */
   private static final double MOST_URGENCY = 16;
+
+  // Each does so while the backlog grows by its usual limit. At three of those, commands stop.
+  private static final double TOLERANT_FROM_LIMITS = 1.25;
+  private static final double URGENT_FROM_LIMITS = 2;
 
   private final HostSettings settings;
   private double share = 1;
@@ -50,20 +57,26 @@ final class WriteRate {
    * @param backlogBytes what counts towards refusing commands
    */
   long review(long nowNanos, long lateNanos, long unstoredBytes, long backlogBytes) {
+    double tolerance = riseFrom(TOLERANT_FROM_LIMITS, backlogBytes);
     double doublings =
-        (nowNanos - reviewedNanos) / DOUBLING_NANOS - (lateNanos - seenLateNanos) / HALVING_NANOS;
+        tolerance * (nowNanos - reviewedNanos) / DOUBLING_NANOS
+            - (lateNanos - seenLateNanos) / HALVING_NANOS;
     share = Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, 1);
     reviewedNanos = nowNanos;
     seenLateNanos = lateNanos;
     double needed =
         BACKLOGS_A_ROUND * unstoredBytes * SECONDS.toNanos(1) / settings.checkpointNanos();
-    double excess = (double) backlogBytes / settings.checkpointBytes() - 2;
-    urgency = Math.pow(MOST_URGENCY, Math.clamp(excess, 0, 1));
+    urgency = riseFrom(URGENT_FROM_LIMITS, backlogBytes);
     return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * share * urgency);
   }
 
   /** As of the last review, how much of their full speed flushes and compactions may have. */
   double backgroundShare() {
     return Math.min(1, share * urgency);
+  }
+
+  private double riseFrom(double limits, long backlogBytes) {
+    double excess = (double) backlogBytes / settings.checkpointBytes() - limits;
+    return Math.pow(MOST_URGENCY, Math.clamp(excess, 0, 1));
   }
 }

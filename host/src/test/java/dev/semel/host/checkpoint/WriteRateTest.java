@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.port.HostSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A model of the peak, on a disk that allows so many bytes in each tenth of a second. */
 class WriteRateTest {
@@ -14,7 +16,16 @@ class WriteRateTest {
   private final WriteRate rate = new WriteRate(HostSettings.DEFAULTS);
   private long nowNanos;
   private long lateNanos;
-  private double backlog;
+  private double backlog = 20 * LOGGED_A_SLICE;
+
+  /** The most that has counted towards refusing commands. */
+  private double highest;
+
+  // What has been logged in the last round and in this one, and what this one has stored.
+  private double loggedBefore = 40 * LOGGED_A_SLICE;
+  private double logged;
+  private double stored;
+
   private double storedShare = 0.7;
 
   @Test
@@ -26,9 +37,9 @@ class WriteRateTest {
   @Test
   void aDiskThatIsTooSlowForBothGoesToTheLog() {
     run(30, 125, 0);
-    assertThat(run(5, 75, 0)).isLessThan(0.1);
+    assertThat(run(5, 75, 0)).isLessThan(0.15);
     assertThat(backlog).isGreaterThan(USUAL_BACKLOG);
-    assertThat(rate.backgroundShare()).isLessThan(0.3);
+    assertThat(rate.backgroundShare()).isLessThan(0.5);
 
     assertThat(run(10, 125, 0)).as("while they catch up").isLessThan(0.1);
     run(20, 125, 0);
@@ -36,10 +47,11 @@ class WriteRateTest {
     assertThat(backlog).isLessThan(USUAL_BACKLOG);
   }
 
-  @Test
-  void latenessThatIsNotTheirDoingNeverMakesThemRefuseCommands() {
-    run(120, 1000, 0.5);
-    assertThat(backlog).isLessThan(2.8 * USUAL_BACKLOG);
+  @ParameterizedTest
+  @CsvSource({"0.07, 2", "0.2, 2.4", "0.5, 2.6"})
+  void latenessThatIsNotTheirDoingKeepsThemFarFromRefusingCommands(double late, double backlogs) {
+    run(120, 1000, late);
+    assertThat(highest).isLessThan(backlogs * USUAL_BACKLOG);
   }
 
   @Test
@@ -60,12 +72,26 @@ class WriteRateTest {
     double late = 0;
     for (int slice = 0; slice < 10 * seconds; slice++) {
       nowNanos += SLICE_NANOS;
-      double wanted = rate.review(nowNanos, lateNanos, (long) backlog, (long) backlog) / 10.0;
+      double counted = Math.max(backlog, (loggedBefore + logged) / 2);
+      highest = Math.max(highest, counted);
+      double wanted = rate.review(nowNanos, lateNanos, (long) backlog, (long) counted) / 10.0;
       double fits = Math.min(1, megabytesASecond * 1e5 / (LOGGED_A_SLICE + wanted));
-      backlog += LOGGED_A_SLICE - fits * wanted / storedShare;
+      store(fits * wanted / storedShare);
       lateNanos += (long) ((1 - fits + otherLateness) * SLICE_NANOS);
       late += 1 - fits;
     }
     return late / (10 * seconds);
+  }
+
+  /** A group's turn covers the log since its last one, which is about half of each round's. */
+  private void store(double bytes) {
+    backlog += LOGGED_A_SLICE - bytes;
+    logged += LOGGED_A_SLICE;
+    stored += bytes;
+    if (stored >= (loggedBefore + logged) / 2) {
+      loggedBefore = logged;
+      logged = 0;
+      stored = 0;
+    }
   }
 }
