@@ -64,7 +64,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private static final long MAY_START = -1;
   private static final int CALLS_A_CLOCK_READING = 4;
-  private static final int MOST_PREFETCHED = 128;
 
   /** Takes the results that leave a slot on its way. */
   public interface Successes {
@@ -92,7 +91,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final EffectCounts counts;
 
   private final CallVerdicts verdicts;
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
@@ -269,7 +267,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       awaitTurn(nowNanos);
       return;
     }
-    prefetchMarked();
     while (isMarking() && log.mayLeave(marking.getFirst().op()) && hasRoomForCall()) {
       send(marking.remove());
     }
@@ -280,17 +277,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
     }
     cutShort = false;
-  }
-
-  private void prefetchMarked() {
-    Iterator<OpenEffect> marked = marking.iterator();
-    for (int left = MOST_PREFETCHED; left > 0 && marked.hasNext(); left--) {
-      OpenEffect effect = marked.next();
-      if (!log.mayLeave(effect.op())) {
-        return;
-      }
-      prefetcher.fetch(effect);
-    }
   }
 
   private void awaitTurn(long nowNanos) {
