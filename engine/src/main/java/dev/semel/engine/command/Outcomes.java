@@ -188,7 +188,7 @@ final class Outcomes {
     @Override
     void close(List<EmittedCall> calls) {
       DestinationQueue queue = outbox.queueOf(outcome);
-      OnceName freed = HeldNames.freedBy(outcome.row());
+      OnceName freed = outcome.answer().isWithdrawn() ? HeldNames.freedBy(outcome.row()) : null;
       if (freed != null && calls.stream().anyMatch(it -> freed.equals(it.row().onceName()))) {
         queue.handOnName(outbox.effectOf(outcome));
       }

@@ -46,10 +46,6 @@ public final class Slot implements AnsweredCall {
     bytes = row.openBytes();
   }
 
-  public boolean isSending() {
-    return answer == null && run.isSent();
-  }
-
   public boolean isAnswered() {
     return answer != null;
   }

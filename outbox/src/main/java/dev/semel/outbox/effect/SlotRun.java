@@ -24,10 +24,6 @@ public final class SlotRun {
     this.calls = new CallRun(sample.sequence, expectedSize);
   }
 
-  public boolean isSent() {
-    return calls == null;
-  }
-
   /** It must not have been sent. */
   public CallRun calls() {
     return requireNonNull(calls);

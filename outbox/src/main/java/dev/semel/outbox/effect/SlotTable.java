@@ -43,6 +43,9 @@ public final class SlotTable {
   private int unsent;
   private int sending;
 
+  /** Runs are sent in order, so this tells a sent slot without a look at its run. */
+  private long sentThrough;
+
   SlotTable(OpenCommands commands, MemoryShare memory) {
     this.commands = commands;
     this.memory = memory;
@@ -115,6 +118,7 @@ public final class SlotTable {
     SlotRun run = unsentRuns.remove();
     CallRun calls = run.calls();
     run.onSent();
+    sentThrough = calls.sequence(calls.size() - 1);
     unsent -= calls.size();
     sending += calls.size();
     memory.addActive(run.bytes);
@@ -122,7 +126,7 @@ public final class SlotTable {
   }
 
   public void onSucceeded(Slot slot, ServiceAnswer answer, long nowNanos) {
-    Invariant.check(slot.isSending(), "a result belongs to a call in flight");
+    Invariant.check(isSent(slot) && !slot.isAnswered(), "a result belongs to a call in flight");
     slot.answer = answer;
     slot.answeredNanos = nowNanos;
     sending--;
@@ -160,9 +164,9 @@ public final class SlotTable {
     Slot slot = get(sequence);
     if (slot == null) {
       return;
-    } else if (!slot.run.isSent()) {
+    } else if (!isSent(slot)) {
       promoteUnsent();
-    } else if (slot.isSending()) {
+    } else if (!slot.isAnswered()) {
       sending--;
       remove(slot);
       requireNonNull(door).onSending(slot);
@@ -203,13 +207,17 @@ public final class SlotTable {
     }
   }
 
+  private boolean isSent(Slot slot) {
+    return slot.sequence() <= sentThrough;
+  }
+
   private boolean remove(Slot slot) {
     pages.remove(slot.sequence());
     memory.add(-slot.bytes);
     if (slot.isAnswered()) {
       memory.addAnswer(-slot.answer().body().length);
     }
-    if (slot.isAnswered() || slot.run.isSent()) {
+    if (isSent(slot)) {
       memory.addActive(-slot.bytes);
     }
     return commands.remove(slot.commandId());

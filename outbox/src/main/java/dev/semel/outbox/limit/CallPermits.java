@@ -143,8 +143,9 @@ public final class CallPermits {
     }
   }
 
-  public void onExemptAnswer(long calledNanos) {
-    onAnswer(Permit.EXEMPT, 1, calledNanos, calledNanos);
+  /** If not, the time at which an exempt call was made changes nothing. */
+  public boolean isReserveBusy() {
+    return reserveIsBusy;
   }
 
   public void onFailure(Permit permit, FailedCall call, long nowNanos) {

@@ -37,7 +37,6 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

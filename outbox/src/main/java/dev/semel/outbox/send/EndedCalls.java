@@ -72,7 +72,7 @@ public final class EndedCalls {
     }
     long sum = 0;
     for (Slot slot : slots) {
-      sum += slot == null ? 0 : slot.sequence() + slot.run.sample.calledNanos();
+      sum += slot == null ? 0 : slot.sequence();
     }
     readAheadSum = sum;
     slots.clear();

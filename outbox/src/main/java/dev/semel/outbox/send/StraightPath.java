@@ -18,6 +18,7 @@ import dev.semel.outbox.effect.SlotRun;
 import dev.semel.outbox.effect.SlotTable;
 import dev.semel.outbox.fate.CallFates;
 import dev.semel.outbox.limit.CallPermits;
+import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.withdraw.Cancellations;
 import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.Destination;
@@ -224,7 +225,9 @@ public final class StraightPath implements Dispatcher.Successes {
     if (answer == null) {
       return false;
     }
-    permits.onExemptAnswer(slot.run.sample.calledNanos());
+    // The run has left the cache, so it is read only if need be.
+    long calledNanos = permits.isReserveBusy() ? slot.run.sample.calledNanos() : nowNanos;
+    permits.onAnswer(Permit.EXEMPT, 1, calledNanos, nowNanos);
     slots.onSucceeded(slot, answer, nowNanos);
     return true;
   }
