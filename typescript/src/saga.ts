@@ -16,6 +16,11 @@ interface Progress {
   refused: string[];
 }
 
+/** A run that starts a step and then purges its key leaves that step uncounted. */
+function stillOpen(beforeAnswer: Progress): number {
+  return Math.max(0, beforeAnswer.open - 1);
+}
+
 /** One kind of step. A key may have many of it open at once. */
 export interface Step {
   /** Emits the step's call or message. It refuses with a conflict while the saga is being undone. */
@@ -41,7 +46,7 @@ export class Saga {
     declare(this.#name, (tx, { state, context }) => {
       const it = this.#progressOf(tx);
       const refused = state === "succeeded" ? it.refused : [...it.refused, context];
-      this.#goBack(tx, { ...it, open: it.open - 1, refused });
+      this.#goBack(tx, { ...it, open: stillOpen(it), refused });
     });
   }
 
@@ -53,7 +58,7 @@ export class Saga {
     const own = `${this.#name}/${name}`;
     this.declare(own, (tx, outcome) => {
       const it = this.#progressOf(tx);
-      it.open--;
+      it.open = stillOpen(it);
       if (outcome.state === "succeeded") {
         const effect = stored({ ...immediate(undo(tx, outcome)), context: name });
         tx.check({ ...effect, handler: this.#name });

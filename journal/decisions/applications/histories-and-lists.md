@@ -39,3 +39,14 @@ Entries lie on 64 keys, by the key's hash. A page asks each for a thirty-second 
 | With a listed state | 124 | 1.62 | 40.8 KB | 1,314 | 6.6 |
 
 Against an order's 210 µs on five nodes, that adds at least 9% and 23%. The backups' and the stores' share was not measured. If all the rest grew as the logged bytes do, the ratios would be 1.24 and 1.68, which overstates it, since requests and calls do not grow. So the history likely meets its target, and the list is open. Each new line's name is looked up in the store, which a write that needs no old value could skip.
+
+## Reading
+
+Three nodes of `semel dev` with 64 groups ran from the package, on a busy machine. `semel send` put 200,000 keys into one state in 47 s, and the list then had exactly those. A million keys were not tried.
+
+| Read | Target | Eight in a row |
+|---|---|---|
+| The first page of the list | 200 ms | 823 ms on cold nodes, and then 112 falling to 40 |
+| A history of one line | 50 ms | 13 to 45 ms |
+
+The whole list took 17 s.

@@ -98,7 +98,7 @@ public final class Saga {
           if (outcome.succeeded()) {
             tx.put(name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName));
           }
-          Progress next = new Progress(it.open - 1, done, it.isUndoing, it.refused);
+          Progress next = new Progress(stillOpen(it), done, it.isUndoing, it.refused);
           if (it.isUndoing) {
             goBack(tx, next);
           } else {
@@ -149,7 +149,12 @@ public final class Saga {
     if (!outcome.succeeded()) {
       refused.add(outcome.context());
     }
-    goBack(tx, new Progress(it.open - 1, it.done, true, refused));
+    goBack(tx, new Progress(stillOpen(it), it.done, true, refused));
+  }
+
+  /** A run that starts a step and then purges its key leaves that step uncounted. */
+  private static int stillOpen(Progress beforeAnswer) {
+    return Math.max(0, beforeAnswer.open - 1);
   }
 
   private void goBack(Transaction tx, Progress it) {

@@ -133,9 +133,9 @@ final class KeyCommand {
       Columns table = new Columns("SINCE", "KEY");
       StringBuilder lines = new StringBuilder();
       for (JsonNode it : keys) {
-        String key = KeyLines.write(it.path("key").asText());
+        String key = it.path("key").asText();
         if (onlyKeys) {
-          lines.append(key).append('\n');
+          lines.append(KeyLines.write(key)).append('\n');
         } else {
           table.add(TIME.format(Instant.parse(it.path("since").asText())), key);
         }
@@ -199,7 +199,7 @@ final class KeyCommand {
     for (JsonNode it : records) {
       if (it.path("name").asText().startsWith(ReservedNames.HISTORY)) {
         if (it.equals(lastLine)) {
-          table.add(it.path("name").asText(), "", "(with earlier lines, in `semel key history`)");
+          table.add(it.path("name").asText(), "", "(its history; see `semel key history`)");
         }
         continue;
       }

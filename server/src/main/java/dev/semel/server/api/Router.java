@@ -175,7 +175,7 @@ public final class Router implements HttpHandler {
         boolean isRight = route.access != Access.CLIENT && route.access != Access.NODE;
         throw Problem.FORBIDDEN.raise(
             isRight
-                ? "the %s token lacks the right \"%s\""
+                ? "the %s token lacks the right \"%s\"; use one that has it, such as the operator token"
                     .formatted(caller, new Caller.Right(route.access, app, handler))
                 : "this needs %s, not the %s token".formatted(route.access.word, caller));
       }

@@ -28,7 +28,9 @@ public final class AccessWatch implements Tokens.Names {
     boolean stands = text.equals(lastSeen);
     lastSeen = text;
     if (stands && !text.equals(taken)) {
-      holders = ClusterFile.accessIn(file);
+      // A cluster with no named tokens hears nothing of other mistakes in its file.
+      holders =
+          holders.isEmpty() && !text.contains("access") ? holders : ClusterFile.accessIn(file);
       taken = text;
     }
     return holders;
