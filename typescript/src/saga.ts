@@ -1,7 +1,7 @@
 import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
 import type { Call, Message, Outcome, Records, Transaction } from "./transaction.js";
-import { emit, stored, type Waiting } from "./waiting.js";
+import { emit, isSpent, stored, type Waiting } from "./waiting.js";
 
 type OutcomeHandler = (tx: Transaction, outcome: Outcome) => unknown;
 
@@ -52,7 +52,8 @@ export class Saga {
 
   /**
    * Declares a step. `undo` gives the effect that undoes a success, from that success. `handler` gets the outcome,
-   * unless the saga is being undone by then.
+   * unless the saga is being undone by then. Give an undo's call a `once` name, since any of several runs may emit it.
+   * If the key has emitted that name by its turn, it counts as refused.
    */
   step(name: string, undo: (tx: Transaction, success: Outcome) => Waiting, handler: OutcomeHandler): Step {
     const own = `${this.#name}/${name}`;
@@ -112,9 +113,13 @@ export class Saga {
       const last = `${this.#name}/${it.done - 1}`;
       const effect = tx.get<Waiting>(last);
       if (effect === undefined) throw new Error(`the record ${last} is missing`);
-      emit(tx, effect, this.#name);
       tx.delete(last);
-      this.#save(tx, { ...it, open: 1, done: it.done - 1 });
+      if (isSpent(tx, effect)) {
+        this.#goBack(tx, { ...it, done: it.done - 1, refused: [...it.refused, effect.context ?? ""] });
+      } else {
+        emit(tx, effect, this.#name);
+        this.#save(tx, { ...it, open: 1, done: it.done - 1 });
+      }
     } else {
       tx.delete(this.#name);
       immediate(this.onUndone(tx, it.refused));

@@ -1,5 +1,6 @@
+import { Refusal } from "./errors.js";
 import type { Transaction } from "./transaction.js";
-import { emit, stored, type Waiting } from "./waiting.js";
+import { emit, isSpent, stored, type Waiting } from "./waiting.js";
 
 /** It exists while an effect is open. Those from `next` to before `end` wait. */
 interface Queue {
@@ -21,7 +22,10 @@ export class Sequence {
     this.name = `~sequence/${name}`;
   }
 
-  /** Emits a call or a message in its turn. */
+  /**
+   * Emits a call or a message in its turn. A `once` name that the key has emitted fails this run. If the key emits it
+   * while the call waits, the call is dropped.
+   */
   emit(tx: Transaction, effect: Waiting): void {
     const record = stored(effect);
     const queue = tx.get<Queue>(this.name);
@@ -29,6 +33,7 @@ export class Sequence {
       tx.put(this.name, { next: 0, end: 0 });
       emit(tx, record, this.name);
     } else {
+      if (isSpent(tx, record)) throw Refusal.conflict("this key has emitted that once name already");
       tx.check({ ...record, handler: this.name });
       tx.put(this.name, { next: queue.next, end: queue.end + 1 });
       tx.put(`${this.name}/${queue.end}`, record);
@@ -38,15 +43,17 @@ export class Sequence {
   /** @internal */
   advance(tx: Transaction): void {
     const { next, end } = tx.get<Queue>(this.name) ?? { next: 0, end: 0 };
-    const first = `${this.name}/${next}`;
-    const effect = next === end ? undefined : tx.get<Waiting>(first);
-    // A record that the primary has not sent yet reads as absent, and the run is then made again.
-    if (effect === undefined) {
-      tx.delete(this.name);
-      return;
+    for (let number = next; number < end; number++) {
+      const first = `${this.name}/${number}`;
+      const effect = tx.get<Waiting>(first);
+      if (effect === undefined) throw new Error(`the record ${first} is missing`);
+      tx.delete(first);
+      if (!isSpent(tx, effect)) {
+        emit(tx, effect, this.name);
+        tx.put(this.name, { next: number + 1, end });
+        return;
+      }
     }
-    emit(tx, effect, this.name);
-    tx.delete(first);
-    tx.put(this.name, { next: next + 1, end });
+    tx.delete(this.name);
   }
 }

@@ -18,7 +18,7 @@ const scan = app.signal<string>("scan", {
 const bus = (tx: Transaction, path: string) => ({ destination: "bus", path, body: tx.key });
 const book = saga.step(
   "book",
-  (tx) => bus(tx, "/unbook"),
+  (tx) => ({ ...bus(tx, "/unbook"), once: "unbook" }),
   (tx) => scan.await(tx, "1s"),
 );
 const hold = saga.step(
@@ -35,7 +35,7 @@ app
   .command("move", text, (tx, state) => {
     const number = (tx.get<number>("moves") ?? 0) + 1;
     tx.put("moves", number);
-    events.emit(tx, { destination: "bus", path: `/events/${number}`, body: tx.key, context: state });
+    events.emit(tx, { destination: "bus", path: `/events/${number}`, body: tx.key, context: state, once: `${number}` });
     return ORDER.enter(tx, state);
   })
   .command("capture", any, (tx) => {

@@ -133,6 +133,29 @@ test("in every order of events, each success is kept or undone latest first", ()
   assert.deepEqual([...endings].sort(), ["signed by Ada", "undone []", "undone [some]"]);
 });
 
+test("a waiting call whose once name is taken is dropped from a sequence, and reported by a saga", () => {
+  const app = new Application("shop");
+  const events = app.sequence("events", () => {});
+  const saga = app.saga("order", (tx, refused) => tx.put("refused", refused));
+  const step = saga.step(
+    "hold",
+    () => ({ destination: "bus", once: "a" }),
+    (tx) => saga.undo(tx),
+  );
+  app.command("publish", { input: String }, (tx, once) =>
+    events.emit(tx, { destination: "bus", path: `/${once}`, once }),
+  );
+  app.command("hold", any, (tx) => step.start(tx, { destination: "bus", path: "/hold" }));
+  const shop = new Sandbox(app, ["bus"]);
+
+  for (const name of ["a", "b", "b", "c"]) shop.command("k", "publish", name);
+  assert.throws(() => shop.command("k", "publish", "a"), Refusal);
+  shop.command("k", "hold");
+  for (const path of ["/a", "/b", "/c", "/hold"]) shop.call("bus", path).succeed();
+
+  assert.deepEqual([shop.effects(), shop.records("k")], [[], { refused: ["hold"] }]);
+});
+
 test("lists are exact whatever the order of their messages, and a purge leaves nothing", () => {
   const app = new Application("shop").history("9d").list(ORDER, "held", "paid");
   app

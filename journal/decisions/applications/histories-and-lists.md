@@ -28,6 +28,8 @@ The price is that a lost message is never made up for, where a message with the 
 
 Entries lie on 64 keys, by the key's hash. A page asks each for a thirty-second of its length plus 8, and ends where the first of them was cut off. Asking each for the whole length would read 64 times what a long listing needs.
 
+Eight mistakes were planted in the libraries at once, such as dropping the debt, naming a line by its time alone, and undoing while a step is open. The test that was meant for each failed.
+
 ## Cost
 
 `testing/primary-cost/run`, 20 rounds on a busy machine. The jars were plain Larkfield with one line of `Tracking`. For the list, each order entered and left one state, and a patch had the harness deliver messages. A model ran it once.

@@ -13,7 +13,7 @@ All four blocks are records, timers and messages on the public API, in Java and 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Who hears a sequence's or a saga's answers | A handler that the declaration requires | An optional one: the library's own handler would have hidden refusals that are otherwise kept for an operator |
-| `named` and `once` on an effect that waits | Refused | A second `once` would fail the outcome handler that emits it, for good |
+| `once` on an effect that waits | Allowed. A name that is taken by its turn is skipped, and a saga reports that. | Refusing it, as the first version did, since a second `once` fails the handler that emits it. But a waiting call joins whichever chain is open, so its generated key depends on timing, and a restore that loses commands could refund twice. This was found by reading, and no test restores such a key. |
 | When a waiting effect is checked | As it is queued. Workers got `check` for this. | At its turn, when no client is there to be told |
 | A timeout's refusal | It fails the run, so the timer is stuck and shows | Using the timer up leaves a wait that never ends |
 | A schedule's run | A message from the timer's command | In that command, whose refusal would drop the next timer |

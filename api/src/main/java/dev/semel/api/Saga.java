@@ -1,9 +1,9 @@
 package dev.semel.api;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Steps that can be undone at any moment. Undoing cancels the open steps and waits for their
@@ -84,7 +84,8 @@ public final class Saga {
    * Declares a step. Call it in {@code register}.
    *
    * @param undo gives the effect that undoes a success, from that success. The effect takes no
-   *     {@code then}, {@code named} or {@code once}.
+   *     {@code then} or {@code named}. Give a call a {@code once} name, since any of several runs
+   *     may emit it. If the key has emitted that name by its turn, it counts as refused.
    * @param handler gets the outcome, unless the saga is being undone by then
    */
   public Step step(
@@ -145,10 +146,7 @@ public final class Saga {
 
   private void onUndoAnswered(Transaction tx, Outcome outcome) {
     Progress it = progressOf(tx);
-    List<String> refused = new ArrayList<>(it.refused);
-    if (!outcome.succeeded()) {
-      refused.add(outcome.context());
-    }
+    List<String> refused = outcome.succeeded() ? it.refused : with(it.refused, outcome.context());
     goBack(tx, new Progress(stillOpen(it), it.done, true, refused));
   }
 
@@ -162,13 +160,22 @@ public final class Saga {
       save(tx, it);
     } else if (it.done > 0) {
       String last = name + "/" + (it.done - 1);
-      tx.emit(tx.get(last, WaitingEffect.class).orElseThrow().then(name));
+      WaitingEffect undo = tx.get(last, WaitingEffect.class).orElseThrow();
       tx.delete(last);
-      save(tx, new Progress(1, it.done - 1, true, it.refused));
+      if (undo.isSpent(tx)) {
+        goBack(tx, new Progress(0, it.done - 1, true, with(it.refused, undo.context())));
+      } else {
+        tx.emit(undo.then(name));
+        save(tx, new Progress(1, it.done - 1, true, it.refused));
+      }
     } else {
       tx.delete(name);
       onUndone.accept(tx, it.refused);
     }
+  }
+
+  private static List<String> with(List<String> steps, String step) {
+    return Stream.concat(steps.stream(), Stream.of(step)).toList();
   }
 
   private Progress progressOf(Records records) {

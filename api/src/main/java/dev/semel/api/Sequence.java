@@ -37,7 +37,9 @@ public final class Sequence {
   }
 
   /**
-   * Emits a call or a message in its turn. It takes no {@code then}, {@code named} or {@code once}.
+   * Emits a call or a message in its turn. It takes no {@code then} or {@code named}. A {@code
+   * once} name that the key has emitted fails this run. If the key emits it while the call waits,
+   * the call is dropped.
    */
   public void emit(Transaction tx, Effect effect) {
     emit(tx, effect, "");
@@ -51,6 +53,8 @@ public final class Sequence {
       tx.put(name, new Queue(0, 0));
       tx.emit(stored.then(name));
     } else {
+      Refusal.conflictIf(
+          stored.isSpent(tx), "this key has emitted " + effect.onceName() + " already");
       tx.put(name, new Queue(queue.next, queue.end + 1));
       tx.put(name + "/" + queue.end, stored);
     }
@@ -58,13 +62,15 @@ public final class Sequence {
 
   private void advance(Transaction tx) {
     Queue queue = tx.get(name, Queue.class).orElse(new Queue(0, 0));
-    if (queue.next == queue.end) {
-      tx.delete(name);
-      return;
+    for (long number = queue.next; number < queue.end; number++) {
+      WaitingEffect first = tx.get(name + "/" + number, WaitingEffect.class).orElseThrow();
+      tx.delete(name + "/" + number);
+      if (!first.isSpent(tx)) {
+        tx.emit(first.then(name));
+        tx.put(name, new Queue(number + 1, queue.end));
+        return;
+      }
     }
-    String first = name + "/" + queue.next;
-    tx.emit(tx.get(first, WaitingEffect.class).orElseThrow().then(name));
-    tx.delete(first);
-    tx.put(name, new Queue(queue.next + 1, queue.end));
+    tx.delete(name);
   }
 }

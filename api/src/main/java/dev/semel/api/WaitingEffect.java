@@ -15,14 +15,14 @@ record WaitingEffect(
     @Nullable String targetKey,
     @Nullable Instant deadline,
     @Nullable String method,
-    Map<String, String> headers) {
+    Map<String, String> headers,
+    @Nullable String onceName) {
   private static final int MOST_BYTES = 256 << 10;
   private static final int LONGEST_CONTEXT = 1024;
 
   static WaitingEffect of(Transaction tx, Effect effect, String context) {
-    if (effect.handler() != null || effect.name() != null || effect.onceName() != null) {
-      throw new IllegalArgumentException(
-          "an effect that waits its turn takes no then, named or once");
+    if (effect.handler() != null || effect.name() != null) {
+      throw new IllegalArgumentException("an effect that waits its turn takes no then or named");
     } else if (context.length() > LONGEST_CONTEXT || !UTF_8.newEncoder().canEncode(context)) {
       throw new IllegalArgumentException(
           "its context must be text of at most " + LONGEST_CONTEXT + " characters");
@@ -41,7 +41,13 @@ record WaitingEffect(
         effect.targetKey(),
         effect.deadline(),
         effect.method(),
-        effect.headers());
+        effect.headers(),
+        effect.onceName());
+  }
+
+  /** Whether its key has emitted its {@code once} name, so that emitting it would fail the run. */
+  boolean isSpent(Transaction tx) {
+    return onceName != null && tx.hasEmitted(onceName);
   }
 
   Effect then(String handler) {
@@ -56,6 +62,6 @@ record WaitingEffect(
         deadline,
         method,
         headers,
-        null);
+        onceName);
   }
 }

@@ -45,7 +45,7 @@ class SagaAndSignalTest implements Application {
     Saga.Step book =
         saga.step(
             "book",
-            (_, _) -> Effect.call("bank", "/undo/book", 0),
+            (_, _) -> Effect.call("bank", "/undo/book", 0).once("unbook"),
             (tx, booked) -> {
               if (booked.succeeded()) {
                 delivery.await(tx, Duration.ofDays(3));
@@ -83,6 +83,14 @@ class SagaAndSignalTest implements Application {
             delivery.cancel(tx);
             undo(saga, tx);
           }
+          return true;
+        });
+    registry.command(
+        "unbook",
+        byte[].class,
+        Set.of("bank"),
+        (tx, _) -> {
+          tx.emit(Effect.call("bank", "/undo/book", 0).once("unbook"));
           return true;
         });
     registry.query("state", (key, _) -> ORDER.of(key));
@@ -138,6 +146,21 @@ class SagaAndSignalTest implements Application {
 
     assertThat(shop.query("k", "state").as(String.class)).isEqualTo("signed by Ada");
     assertThat(shop.timers()).isEmpty();
+  }
+
+  @Test
+  void anUndoWhoseNameIsTakenIsReportedAndNotSent() {
+    Sandbox shop = new Sandbox(this, "bank");
+    shop.command("k", "place", "{}");
+    shop.command("k", "unbook", "{}");
+    shop.settle(Call::succeed);
+
+    shop.command("k", "cancel", "{}");
+
+    assertThat(shop.settle(Call::succeed))
+        .extracting(Call::path)
+        .containsExactly("/undo/c", "/undo/b", "/undo/a");
+    assertThat(shop.query("k", "state").as(String.class)).isEqualTo("undone[book]");
   }
 
   private static void answerOne(

@@ -63,7 +63,8 @@ class TrackingTest implements Application {
         (tx, name) -> {
           events.emit(
               tx,
-              Effect.call(name.equals("lost") ? "buss" : "bus", "/" + name, List.of(name)),
+              Effect.call(name.equals("lost") ? "buss" : "bus", "/" + name, List.of(name))
+                  .once(name),
               name);
           return name;
         });
@@ -128,15 +129,17 @@ class TrackingTest implements Application {
 
   @Test
   void aSequenceHasOneOpenEffectAndLeavesNothing() {
-    for (String name : List.of("a", "b", "c")) {
+    for (String name : List.of("a", "b", "b", "c")) {
       shop.command("busy", "publish", '"' + name + '"');
     }
     assertThatThrownBy(() -> shop.command("busy", "publish", "\"lost\""))
         .hasMessageContaining("no destination named buss");
 
+    assertThatThrownBy(() -> shop.command("busy", "publish", "\"a\"")).isInstanceOf(Refusal.class);
     assertThat(shop.calls()).hasSize(1);
     shop.call("bus", "/a").succeed();
     assertThat(shop.call("bus", "/b").body(String[].class)).containsExactly("b");
+    assertThat(shop.call("bus", "/b").onceName()).hasValue("b");
     shop.call("bus", "/b").refuse(402, "{}");
     assertThat(shop.calls()).hasSize(1);
     shop.call("bus", "/c").succeed();

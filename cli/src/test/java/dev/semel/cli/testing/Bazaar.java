@@ -36,7 +36,8 @@ public final class Bazaar implements Application {
         (tx, state) -> {
           int number = tx.get("moves", Integer.class).orElse(0) + 1;
           tx.put("moves", number);
-          events.emit(tx, Effect.call("bus", "/events/" + number, tx.key()), state);
+          events.emit(
+              tx, Effect.call("bus", "/events/" + number, tx.key()).once("" + number), state);
           return ORDER.enter(tx, state);
         });
     registry.command(
@@ -84,7 +85,7 @@ public final class Bazaar implements Application {
     Saga.Step book =
         saga.step(
             "book",
-            (tx, _) -> Effect.call("bus", "/unbook", tx.key()),
+            (tx, _) -> Effect.call("bus", "/unbook", tx.key()).once("unbook"),
             (tx, _) -> scan.await(tx, Duration.ofSeconds(1)));
     Saga.Step hold =
         saga.step(
