@@ -54,8 +54,8 @@ Allocation can be counted exactly. These are bytes for a call of 300 bytes over 
 The last row is `HttpCountsTest`, in which the compiler removes fewer objects. What is left at the client is the JDK's TLS and Netty's promises.
 
 **Callers that still want objects gained no time that could be shown.** Side by side on a busy machine, in three runs, a call took them 2.9 to 3.5 µs before and 2.5 to 3.1 after, and 1.5 to 2.7 against 2.3 without TLS.
-Bodies of 200 KB took 540 to 660 µs before and 490 to 650 after, and HTTP/1.1 took 110 to 160 against 75 to 95. Without TLS the large bodies took 210 to 260 before, and 220 to 470 in the four builds after.
-The runs of one build differ by as much. A frame is now copied once more on its way to a plain socket, which should cost 10 µs for such a body.
+Bodies of 200 KB took 540 to 660 µs before and 490 to 650 after, and HTTP/1.1 took 110 to 160 against 75 to 95. Without TLS, six more pairs gave such a body's client 184 to 305 µs before and 211 to 300 after, and its server 189 to 326 and 181 to 278.
+A frame is now copied once more on its way to a plain socket. In profiles that is 3% of the client's time there, and **the one place that got slower**. A body of announced length allocates 475 KB in place of 794.
 
 `bin/larkfield ways` had no failure. Orders cost the loops 2,303 µs before and 2,253 after, and reads 906 and 1,213. Those are single runs at 1,000 a second, where nearly all of the cost is fixed, and the machine's other cores were overloaded.
 

@@ -176,5 +176,5 @@ The workload, the delays, the syncs and the audit's checks are as before.
 
 Of the 47, the kernel and the syncs have 12, the compilers 2, TLS 3, and the receiver library 4. No other method has over 0.8. A total of 30 needs fewer writes and syncs, which would change the delays that the lab promises.
 
-**The lab's long pauses are harmless.** A trace showed pauses of up to 437 ms in the lab, and we feared for the p99. The long ones are the audit's, which times nothing. Even in a collapse the load paused for at most 6 ms.
+**The lab's long pauses are harmless.** A trace showed pauses of up to 437 ms in the lab, and we feared for the p99. The long ones are the audit's, which times nothing. Even in a collapse the load paused for at most 8 ms.
 The services paused for 20 to 80 ms on overloaded cores, and for 3 on free ones, which can touch only the dispatch. `testing/trace.py` now shows the load and the services apart, and leaves the audit out.

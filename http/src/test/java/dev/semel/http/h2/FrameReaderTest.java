@@ -118,6 +118,21 @@ class FrameReaderTest {
   }
 
   @Test
+  void aMessageThatComesWholeCountsForFlowControlOnceWhetherOrNotItIsTaken() throws Exception {
+    Recorder recorder = new Recorder();
+    ByteBuf wire = Unpooled.buffer();
+    for (int id : new int[] {1, 3}) {
+      frame(wire, HEADERS, END_HEADERS, id, new byte[] {(byte) 0x88});
+      frame(wire, DATA, 1, id, new byte[100 * id]);
+    }
+
+    new FrameReader(recorder).read(wire);
+
+    assertThat(recorder.events).hasSize(4);
+    assertThat(recorder.allWindowBytes).isEqualTo(400);
+  }
+
+  @Test
   void headersOverTheLimitFailOnlyTheirStream() {
     byte[] many = new byte[2000];
     Arrays.fill(many, (byte) 0x90);
@@ -266,7 +281,20 @@ class FrameReaderTest {
 
   private static final class Recorder implements FrameReader.Listener {
     final List<String> events = new ArrayList<>();
+    int allWindowBytes;
     private int windowBytes;
+
+    /** Takes some of the messages that come whole, which must then give the same events. */
+    @Override
+    public boolean onWhole(int id, ReceivedHeaders headers, ByteBuf body) {
+      if (!body.isReadable() || id % 3 == 0) {
+        return false;
+      }
+      onHeaders(id, headers, false);
+      windowBytes = body.readableBytes();
+      onData(id, body, true);
+      return true;
+    }
 
     @Override
     public void onHeaders(int id, ReceivedHeaders headers, boolean endStream) {
@@ -282,6 +310,7 @@ class FrameReaderTest {
     @Override
     public void onWindowUsed(int bytes) {
       windowBytes = bytes;
+      allWindowBytes += bytes;
     }
 
     @Override
