@@ -16,7 +16,7 @@ Each message made a list of headers, an object and a string for each literal fie
 | A message whose head and body lie in one read | Two events, a list, a holder and copies | One offer, `onWhole`. Anything else, and anything to be refused, goes the old way, so no rule is written twice. |
 | A literal header | A field and a string | A `LentText` that points into the frame |
 | A request | A new object with its own arrays | An object that may be used again, with parts of any arrays as its target and body |
-| Frames | Netty's pooled direct buffers | Arrays that a thread takes back as soon as TLS has read them |
+| Frames | Netty's pooled direct buffers | The arrays of its pooled heap buffers, written without its checks |
 | Timeouts | A clock reading for each call, and a sorted list of all open calls at each ring | One reading for each dispatch, and a search of one array of longs |
 | A server's streams | A hash map | A ring, from which slow streams move to a map |
 | Huffman code | A whole decoder of Netty's for each string | A table of 256 entries |
@@ -77,6 +77,7 @@ So only one cut was made: a server reads an HTTP/2 connection 64 KB at a time, a
 | | |
 |---|---|
 | That copies matter | All of an order's 10 KB pass through the first two caches in about 0.3 µs. So frames are not parsed in TLS's own array, which would save one copy. |
+| A pool of 32 arrays for each thread | It was in the profile above. A server with more connections than that in one turn, or TLS 1.2, would have made 16 KB of garbage for each write. "Take frames' arrays from Netty's pool" removed it. |
 | Calls as slots of longs in the client | Deadlines, held requests, GOAWAY and HTTP/1.1 would each need a second form. An object costs one cache miss, as a slot does. |
 | Encoding a call when it is made, while its body is warm | It could then no longer be called off, or be known not to have been sent. |
 | A node's routes that read a request in place | The body, the key and the names must be copied anyway, which leaves 150 bytes. |

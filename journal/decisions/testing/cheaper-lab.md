@@ -174,7 +174,7 @@ The workload, the delays, the syncs and the audit's checks are as before.
 | The audit reads 128 calls' orders ahead | `AuditCost`: 1.77 and 1.82 to 1.53 and 1.58 |
 | Fewer steps to write an order and to read an effect's ID | Not timed. The profile gave them 2.3. |
 
-Of the 47, the kernel and the syncs have 12, the compilers 2, TLS 3, and the receiver library 4. No other method has over 0.8. A total of 30 needs fewer writes and syncs, which would change the delays that the lab promises.
+Of the 47, system calls have 10, the compilers 2, TLS 3, and the receiver library 5. No other method has over 0.8. A total of 30 needs fewer writes and syncs, which would change the delays that the lab promises.
 
 **The lab's long pauses are harmless.** A trace showed pauses of up to 437 ms in the lab, and we feared for the p99. The long ones are the audit's, which times nothing. Even in a collapse the load paused for at most 8 ms.
 The services paused for 20 to 80 ms on overloaded cores, and for 3 on free ones, which can touch only the dispatch. `testing/trace.py` now shows the load and the services apart, and leaves the audit out.

@@ -34,8 +34,11 @@ public final class FrameWriter {
   /** The size that every peer must accept. */
   private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
+  /** One TLS record, and the largest size of which Netty hands out the warmest buffer first. */
+  private static final int BUFFER_BYTES = 16 * 1024;
+
   /** Two frames of this size fill a buffer. With the largest size, half of each would be wasted. */
-  private static final int MAX_DATA_BYTES = FrameBuffers.BYTES / 2 - FRAME_HEADER_LENGTH;
+  private static final int MAX_DATA_BYTES = BUFFER_BYTES / 2 - FRAME_HEADER_LENGTH;
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -46,10 +49,11 @@ public final class FrameWriter {
 
   private final HeaderEncoder hpack = new HeaderEncoder();
 
-  // The frames so far are the first bytes of the buffer's array. Without a buffer, both are empty.
+  // Frames go straight into the buffer's array, at filled and up to limit. Both are 0 without one.
   private @Nullable ByteBuf buffer;
   private byte[] bytes = Body.EMPTY;
   private int filled;
+  private int limit;
 
   private boolean flushScheduled;
   private long nextFlushNanos = System.nanoTime();
@@ -185,7 +189,7 @@ public final class FrameWriter {
   }
 
   private void makeRoom(int length) {
-    if (length > bytes.length - filled) {
+    if (length > limit - filled) {
       changeBuffer(length);
     }
   }
@@ -194,8 +198,10 @@ public final class FrameWriter {
     while (buffer != null) {
       writeBuffer(context.voidPromise());
     }
-    buffer = FrameBuffers.take(length);
+    buffer = context.alloc().heapBuffer(Math.max(length, BUFFER_BYTES));
     bytes = buffer.array();
+    filled = buffer.arrayOffset();
+    limit = filled + buffer.capacity();
     scheduleFlush();
   }
 
@@ -223,11 +229,11 @@ public final class FrameWriter {
   }
 
   private void writeBuffer(ChannelPromise promise) {
-    ByteBuf full = requireNonNull(buffer).setIndex(0, filled);
+    ByteBuf full = requireNonNull(buffer).writerIndex(filled - buffer.arrayOffset());
     buffer = null;
     bytes = Body.EMPTY;
     filled = 0;
-    context.write(full.retain(), promise);
-    FrameBuffers.giveBack(full);
+    limit = 0;
+    context.write(full, promise);
   }
 }
