@@ -68,7 +68,8 @@ public final class TlsHandler extends SslHandler {
     this.protocol = protocol;
   }
 
-  boolean isEstablished() {
+  /** Whether it has taken the shorter way, on which it keeps none of the buffers that it reads. */
+  public boolean isEstablished() {
     return established;
   }
 

@@ -125,7 +125,8 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     }
 
     private void speakHttp2() {
-      gate.onHandlersCopy();
+      TlsHandler secured = channel.pipeline().get(TlsHandler.class);
+      gate.setHandlersCopy(() -> secured == null || secured.isEstablished());
       ChannelHandlerContext output = channel.pipeline().context(tail);
       channel
           .pipeline()

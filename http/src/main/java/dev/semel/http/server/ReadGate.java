@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,7 @@ final class ReadGate extends ChannelDuplexHandler {
    */
   private long dearReadNanos;
 
-  private boolean handlersCopy;
+  private BooleanSupplier handlersCopy = () -> false;
 
   /** Must be made before the channel's first read. */
   ReadGate(Channel channel) {
@@ -51,9 +52,9 @@ final class ReadGate extends ChannelDuplexHandler {
     channel.config().setRecvByteBufAllocator(new ReadSizes());
   }
 
-  /** Says that no handler keeps a buffer, so that one read may take all that has come. */
-  void onHandlersCopy() {
-    handlersCopy = true;
+  /** Says when no handler keeps a buffer, so that one read may take all that has come. */
+  void setHandlersCopy(BooleanSupplier handlersCopy) {
+    this.handlersCopy = handlersCopy;
   }
 
   void join(ReadTurns turns) {
@@ -121,7 +122,10 @@ final class ReadGate extends ChannelDuplexHandler {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-          return handlersCopy && turns != null && !turns.isTurnOver() && !turns.hasQueue()
+          return handlersCopy.getAsBoolean()
+                  && turns != null
+                  && !turns.isTurnOver()
+                  && !turns.hasQueue()
               ? ThreadBuffer.forOneRead(allocator)
               : super.allocate(allocator);
         }
