@@ -37,3 +37,46 @@ Settings took turns within one run at 70,000 orders a second on 32 cores, with f
 | Replication every 0.5 ms | 224 ± 2 | 10.8 | 23.2 |
 
 The switches are in [a patch](a-loop-for-replication.patch) against `d16c5576`.
+
+**So the wait is bought with CPU: 6 to 10% of the loops' time.** We had expected the fewer frames to pay for it. They do save 6 µs against direct writes, but every turn now seals, where a busy loop sealed in every third, and half of a loop's cost is by the turn and the seal.
+Every way to a millisecond less costs 4 to 12 µs an order. The replication loop's pace is the cheapest, and the primaries' the dearest.
+This also answers which of the earlier experiment's switches had saved 4 ms. Outcomes after the seal give 0.7 ms, so the rest is the backups' loop, together with that experiment's one link.
+
+## Where a commit's time goes now
+
+These are one node's medians in ms at the peak, with turns of 4 ms and 1 ms. The timers are in [a patch](a-loop-for-replication-hops.patch).
+
+| Hop | Median | p99 |
+|---|---|---|
+| From a request's read to its handler | 0.8 | 8.3 |
+| A turn's seals | 1.0 | 6.0 |
+| Until the replication loop takes them | 0.5 | 4.5 |
+| In the backup's socket, and later in the primary's | 0.7 each | 4.4 |
+| From an append until it is durable and noticed, of which the sync is 2.4 | 4.1 | 11.3 |
+| From the deciding vote to the primary's loop | 0.3 | 4.5 |
+| **From the seal to the commit** | **6.9** | **16.2** |
+
+The replication loop takes a third of a core at the peak, or 20 µs an order on five nodes: sockets and TLS 9, the backups 5, sleeping and nudging 3.
+
+## The pace
+
+Turns are 5 ms × (work ÷ 2.4 loops)² apart, and replication's a fifth of that. A node with fewer loops reaches 5 ms when they are full. A straight ramp was landed first, and gave 45,000 a second the same turns as the peak, though only the peak is short of processors.
+Longer turns lessen the work that sets them, so each load has one pace, to which it returns. `NodePaceTest` shows that in a model.
+
+## The number of loops
+
+One test replaces four: whether the busiest loop is over 77% busy. From four loops on, that is multiplied by the square of their share of a processor, so a full machine gets no more, and gives some back.
+A loop is added only after half a second of that, or for a take-over, and nothing moves while every loop is full. These were shown only in `LoopPlacementTest`'s model.
+In one run at the peak, four, five and six loops were forced for 15 s each, and took 12.6, 13.3 and 12.9 cores, beside steal that fell meanwhile. So a further loop now costs little, since it adds no frames.
+
+## What went wrong
+
+**The first version made overloads last.** Outcomes were read ahead 512 at a time, which had suited a turn. Each slice of 0.5 ms read them again, so once a backlog existed that took 101 µs an order, a third of the loops' time.
+The runs that chose the design had no backlog. They are now read 32 at a time.
+
+The one link first kept the queue limit of a loop's link, 16 MB, which is less than the send windows of a node's 13 groups. It is now 48 MB. No run had shown the drops.
+
+## A hot group
+
+Its frames have left its loop, and its clients and fenced calls already had a helper. In a profile of that loop when full, third parties' sockets took 6%, tasks from other loops 4%, and compression under 10%. Handlers, rows and entries had the rest.
+Moving all three would give a fifth at most, and a third party's call checks its deadline on the primary's loop, so nothing more was moved.

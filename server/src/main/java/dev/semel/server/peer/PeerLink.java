@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink {
   /**
    * A frame is accepted while fewer bytes than this are queued, so even the largest frame fits an
-   * idle link.
+   * idle link. All of a node's groups share a link, and this is 24 groups' send windows.
    */
-  static final int MAX_QUEUED_BYTES = 16 << 20;
+  static final int MAX_QUEUED_BYTES = 48 << 20;
 
   /** The wait is short and does not grow, so that a peer that returns is reached at once. */
   private static final long REDIAL_NANOS = Duration.ofMillis(50).toNanos();

@@ -145,8 +145,8 @@ final class PackedEntries {
   }
 
   private static Page pageOf(long op, List<Page> pages) {
-    int low = 0;
     int high = pages.size() - 1;
+    int low = op >= pages.get(high).firstOp ? high : 0; // Most lookups are of the latest entries.
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (pages.get(middle).firstOp <= op) {
