@@ -28,9 +28,13 @@ The table has each node's samples in the engine, over its samples in the kernel'
 |---|---|
 | AWS-LC | 0.80, 0.86, 0.81 |
 | The JDK's cipher | 0.66, 0.63 |
+| In a second run: BoringSSL's whole engine | 0.96, 0.89, 0.99 |
+| The JDK's engine | 0.57, 0.62 |
 
-**So it is a quarter dearer, and was reverted.** A quarter of the last two nodes' samples in a cipher were AWS-LC's too, for a reason that was not traced. That can only hide some of the difference.
+**So the cipher is a quarter dearer, and was reverted.** In the first run, a quarter of the other two nodes' samples in a cipher were AWS-LC's too, for a reason that was not traced. That can only hide some of the difference.
 It also added 0.3 s to a node's start, and a library of 10 MB for one kind of processor.
+
+BoringSSL is half as dear again as the JDK. It was given our arrays, which it copies once more than it would Netty's buffers, and the second run's samples include our own copies.
 
 ## The wrong guess
 
