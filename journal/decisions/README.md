@@ -99,6 +99,7 @@
 | [Closing 200,000 inherited effects](effects/closing-a-large-take-over.md) | replaced |
 | [Doubt belongs to the action](effects/doubt-belongs-to-the-action.md) | replaced |
 | [One scheduler for retries and backlog](effects/one-scheduler.md) | replaced |
+| [Where a large take-over spends its time](effects/where-a-large-take-over-spends-its-time.md) | rejected |
 
 ## Load
 
