@@ -85,7 +85,7 @@ class MarketplaceTest extends ProcessTest {
       for (String sku : SKUS) {
         left += get("/v1/apps/market/sku:" + sku + "/stock").path("result").asInt();
       }
-      assertThat(left).isEqualTo(100 * SKUS.size() - 2 * delivered);
+      assertThat(left).isEqualTo(100L * SKUS.size() - 2 * delivered);
     } finally {
       mock.stop(0);
       if (client != null) {
