@@ -53,4 +53,4 @@ We expected the upload to stay level too, and at these sizes it did not. Only th
 
 The simulator's `Standby` follows the archive in every run that has one, apart from those of `once` names, with power cuts inside its writes. It restores a copy of its folder by each take-over's plan and by drills of its own, cuts the power in that too, and compares every row with a plain restore's. Seeds 1 to 140 made 1,459 comparisons, of which 874 kept a group, and cut the power 709 times. Mistakes 88a to 88c were caught by seed 1, and 88d by seed 41. No seed showed a fault in the first version.
 
-`ErasureTest` searches a real follower's bytes after a purge. `StandbyTest` takes over from a folder and from SeaweedFS. The record checker's `--standby` does so under load, on three nodes. Seed 1 passed with one take-over from a standby, by `--incomplete`, and seed 3 with three to the end. Seed 2 broke no rule but was too thin to judge: on cores with no idle time, its kills left only 44 commands acknowledged under faults.
+`ErasureTest` searches a real follower's bytes after a purge, and fails if the follower runs no eraser. `StandbyTest` takes over from a folder and from SeaweedFS. The record checker's `--standby` does so under load, on three nodes. Seed 1 passed with one take-over from a standby, by `--incomplete`, and seed 3 with three to the end. Seed 4 passed on one node, with four take-overs to an earlier time, which keep nothing of the standby. Seed 2 broke no rule but was too thin to judge: on cores with no idle time, its kills left only 44 commands acknowledged under faults.
