@@ -29,13 +29,15 @@ public final class Ascii {
   /** Copies each character as a byte, unless one does not fit. */
   @SuppressWarnings("deprecation") // It keeps only each character's low byte.
   public static boolean tryCopyLatin1(String text, byte[] to, int start) {
-    // For a string that the JVM holds as bytes, the compiler removes this loop.
-    for (int i = 0; i < text.length(); i++) {
+    // For a string that the JVM holds as bytes, the compiler removes this loop if its bound is
+    // local.
+    int length = text.length();
+    for (int i = 0; i < length; i++) {
       if (text.charAt(i) > 0xFF) {
         return false;
       }
     }
-    text.getBytes(0, text.length(), to, start);
+    text.getBytes(0, length, to, start);
     return true;
   }
 }
