@@ -78,17 +78,18 @@ public final class ByteWriter {
     int start = size;
     int length = value.length();
     varint(length).reserve(length);
-    boolean isAscii = Ascii.tryCopy(value, array, size);
+    byte[] to = array;
+    int at = size;
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      char next = value.charAt(i);
+      allBits |= next;
+      to[at + i] = (byte) next;
+    }
+    // Most text is ASCII, which thus needs no array of its own.
+    boolean isAscii = allBits < 0x80;
     size = isAscii ? size + length : start;
     return isAscii ? this : bytes(value.getBytes(UTF_8));
-  }
-
-  /** The characters alone, which must be ASCII. */
-  public ByteWriter ascii(String text) {
-    reserve(text.length());
-    Invariant.check(Ascii.tryCopyLatin1(text, array, size), "the text is ASCII");
-    size += text.length();
-    return this;
   }
 
   /** A number that is not negative, as decimal digits. */
@@ -107,6 +108,10 @@ public final class ByteWriter {
   }
 
   /** The bytes alone. */
+  public ByteWriter raw(byte[] source) {
+    return raw(source, 0, source.length);
+  }
+
   public ByteWriter raw(byte[] source, int offset, int length) {
     reserve(length);
     System.arraycopy(source, offset, array, size, length);

@@ -2,7 +2,6 @@ package dev.semel.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.base.Ascii;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import java.util.Arrays;
@@ -107,13 +106,10 @@ public record AppKey(String app, String key, byte[] prefix) {
   }
 
   private byte[] row(byte kind, String name) {
-    byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + name.length());
+    byte[] text = name.getBytes(UTF_8);
+    byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + text.length);
     bytes[prefix.length] = kind;
-    if (!Ascii.tryCopy(name, bytes, prefix.length + 1)) {
-      byte[] text = name.getBytes(UTF_8);
-      bytes = Arrays.copyOf(bytes, prefix.length + 1 + text.length);
-      System.arraycopy(text, 0, bytes, prefix.length + 1, text.length);
-    }
+    System.arraycopy(text, 0, bytes, prefix.length + 1, text.length);
     return bytes;
   }
 }

@@ -144,7 +144,7 @@ final class JsonInput {
   /** Reads up to the next quotation mark or backslash. */
   private String unescapedPart() {
     int start = at;
-    int end = Words.endOfPlainText(bytes, start);
+    int end = Words.endOfPlainText(bytes, start, '"');
     if (bytes[end] == '"' || bytes[end] == '\\') {
       at = end;
       return new String(bytes, start, end - start, ISO_8859_1);

@@ -1,10 +1,11 @@
 package dev.semel.app.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.semel.app.json.Regions;
 import dev.semel.app.json.WriterNotes;
-import dev.semel.base.Ascii;
 import dev.semel.base.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -211,11 +212,14 @@ final class JsonOutput {
 
   /** Copies characters up to the first that needs more than its own byte, and counts them. */
   private int copyPlainStart(String text) {
-    if (!Ascii.tryCopyLatin1(text, bytes, size)) {
-      return 0;
-    }
-    bytes[size + text.length()] = '"';
-    int count = Words.endOfPlainText(bytes, size) - size;
+    byte[] latin1 = text.getBytes(ISO_8859_1);
+    System.arraycopy(latin1, 0, bytes, size, latin1.length);
+    bytes[size + latin1.length] = '"';
+    // The JDK puts a question mark in the place of any character beyond Latin-1.
+    int count = -1;
+    do {
+      count = Words.endOfPlainText(bytes, size + count + 1, '?') - size;
+    } while (count < latin1.length && text.charAt(count) == '?');
     size += count;
     return count;
   }

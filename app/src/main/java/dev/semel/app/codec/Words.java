@@ -20,8 +20,10 @@ final class Words {
     LONGS.set(bytes, at, word);
   }
 
-  /** Where the run of ASCII ends that a JSON string can hold with no escape. */
-  static int endOfPlainText(byte[] bytes, int start) {
+  /**
+   * Where the run of ASCII ends that a JSON string can hold with no escape, or {@code stop} comes.
+   */
+  static int endOfPlainText(byte[] bytes, int start, char stop) {
     int at = start;
     for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
       long word = get(bytes, at);
@@ -29,12 +31,14 @@ final class Words {
       // ones.
       long quotes = (word ^ (EACH_BYTE * '"')) - EACH_BYTE;
       long backslashes = (word ^ (EACH_BYTE * '\\')) - EACH_BYTE;
-      long others = (word | quotes | backslashes | (word - EACH_BYTE * ' ')) & (EACH_BYTE << 7);
+      long stops = (word ^ (EACH_BYTE * stop)) - EACH_BYTE;
+      long others =
+          (word | quotes | backslashes | stops | (word - EACH_BYTE * ' ')) & (EACH_BYTE << 7);
       if (others != 0) {
         return at + Long.numberOfTrailingZeros(others) / Byte.SIZE;
       }
     }
-    while (at < bytes.length && isPlain(bytes[at])) {
+    while (at < bytes.length && isPlain(bytes[at]) && bytes[at] != stop) {
       at++;
     }
     return at;

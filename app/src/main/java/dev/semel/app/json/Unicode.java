@@ -14,9 +14,8 @@ public final class Unicode {
 
   /** How many bytes the text takes as UTF-8, or {@link #MALFORMED}. */
   public static int utf8Length(String text) {
-    int length = text.length();
-    int bytes = length;
-    for (int i = 0; i < length; i++) {
+    int bytes = text.length();
+    for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
       if (c < 0x80) {
         continue;

@@ -4,6 +4,7 @@ import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purges;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.OnceName;
 import dev.semel.outbox.DestinationQueue;
@@ -118,6 +119,7 @@ final class Outcomes {
       AnsweredCall effect = effects.get(i);
       sum +=
           effect.row().appKey().prefix().length + (effect.row().intent().terms() == null ? 0 : 1);
+      sum += effect.row().progress() instanceof EffectProgress.Plain ? 0 : 1;
       sum += hints.touch(effect.destination(), effect.rowHashes(), false);
     }
     for (int i = 0; i < effects.size(); i++) {

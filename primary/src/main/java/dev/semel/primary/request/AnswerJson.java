@@ -12,6 +12,11 @@ import java.util.List;
  * Jackson. The result comes last: the Java client relies on that to cut it out unparsed.
  */
 final class AnswerJson {
+  private static final byte[] GROUP = "{\"group\":".getBytes(US_ASCII);
+  private static final byte[] VIEW = ",\"view\":".getBytes(US_ASCII);
+  private static final byte[] OP = ",\"op\":".getBytes(US_ASCII);
+  private static final byte[] EFFECTS = ",\"effects\":[".getBytes(US_ASCII);
+  private static final byte[] RESULT = "],\"result\":".getBytes(US_ASCII);
   private static final byte[] NULL = "null".getBytes(US_ASCII);
   private static final byte[] END = "}\n".getBytes(US_ASCII);
   private static final ThreadLocal<ByteWriter> HEAD = ThreadLocal.withInitial(ByteWriter::new);
@@ -21,12 +26,11 @@ final class AnswerJson {
   static byte[] encode(int group, long view, long op, List<EffectId> effects, byte[] body) {
     ByteWriter out = HEAD.get();
     out.truncate(0);
-    out.ascii("{\"group\":").decimal(group).ascii(",\"view\":").decimal(view);
-    out.ascii(",\"op\":").decimal(op).ascii(",\"effects\":[");
+    out.raw(GROUP).decimal(group).raw(VIEW).decimal(view).raw(OP).decimal(op).raw(EFFECTS);
     for (int i = 0; i < effects.size(); i++) {
-      effects.get(i).writeText(out.ascii(i == 0 ? "\"" : ",\"")).int8('"');
+      effects.get(i).writeText((i == 0 ? out : out.int8(',')).int8('"')).int8('"');
     }
-    int headBytes = out.ascii("],\"result\":").size();
+    int headBytes = out.raw(RESULT).size();
     byte[] result = body.length == 0 ? NULL : body;
     byte[] whole = new byte[headBytes + result.length + END.length];
     System.arraycopy(out.array(), 0, whole, 0, headBytes);

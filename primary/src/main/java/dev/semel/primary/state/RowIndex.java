@@ -123,7 +123,10 @@ final class RowIndex {
       if (RowCells.hash(cell) == hash) {
         byte[] page = arrays[RowCells.pageId(cell)];
         int row = RowCells.offset(cell);
-        return page[row] ^ page[Math.min(row + CACHE_LINE_BYTES, page.length) - 1];
+        int last = page.length - 1;
+        return page[row]
+            ^ page[Math.min(row + CACHE_LINE_BYTES, last)]
+            ^ page[Math.min(row + 2 * CACHE_LINE_BYTES, last)];
       }
     }
     return 0;
