@@ -142,12 +142,13 @@ final class JsonInput {
   }
 
   /** Reads up to the next quotation mark or backslash. */
+  @SuppressWarnings("deprecation") // That constructor is right for ASCII, and asks for no charset.
   private String unescapedPart() {
     int start = at;
     int end = Words.endOfPlainText(bytes, start, '"');
     if (bytes[end] == '"' || bytes[end] == '\\') {
       at = end;
-      return new String(bytes, start, end - start, ISO_8859_1);
+      return new String(bytes, 0, start, end - start);
     }
     for (byte b; (b = bytes[end]) != '"' && b != '\\'; end++) {
       require((b & 0xE0) != 0);
