@@ -14,6 +14,7 @@
 | [Lanes for a worker's runs](applications/lanes-for-a-worker.md) | in force |
 | [Listing a key's records, at no cost to writes](applications/listing-a-keys-records.md) | in force |
 | [Messages between keys](applications/messages.md) | in force |
+| [One runner, and what an order costs around its handlers](applications/one-runner.md) | in force |
 | [Pacing slow runs at a worker](applications/pacing-slow-runs.md) | in force |
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
 | [Sequences, sagas, signals and schedules as libraries](applications/libraries-for-flows.md) | in force |
@@ -203,6 +204,7 @@
 | Page | Status |
 |---|---|
 | [A backlog on a full disk](storage/backlog-on-a-full-disk.md) | in force |
+| [A coder for small blocks](storage/a-coder-for-small-blocks.md) | in force |
 | [A store that keeps blocks as they are](storage/block-store.md) | in force |
 | [Compressing without dictionaries](storage/no-dictionaries.md) | in force |
 | [Disks that fill, and sectors that cannot be read](storage/full-disks.md) | in force |

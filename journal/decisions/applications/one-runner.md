@@ -5,7 +5,7 @@ Status: in force.
 ## The problem
 
 Commands, queries, timers, messages and outcomes each switched over how a run had ended, and each drew keys and wrote decisions in its own way. Every run built about a dozen objects, and copied each value twice.
-Around the handlers, in JSON, rows and compression, an order cost 62 µs and 21 KB at the peak. The aim was half. **That was missed:** TOTAL
+Around the handlers, in JSON, rows and compression, an order cost 62 µs and 21 KB at the peak. The aim was half. **That was missed:** a primary is about a seventh quicker, and allocates a quarter less.
 
 ## The design
 

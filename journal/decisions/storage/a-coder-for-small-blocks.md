@@ -24,7 +24,7 @@ Recorded entries of the plain jar, with warm caches, the best of many passes:
 
 - **Literals are coded by their alphabet,** eight at a time: 4 bits for digits and hex, 6 for tokens or text, 8 for the rest. What is unique in a record is mostly IDs, numbers and tokens. One Huffman table for all of them does no better.
 - **The search goes from word to word,** and extends each match backwards. That takes 190 probes an order for 650.
-- **A block that stays above 3 KB and 40% of its size goes to zstd,** whose own codes suit prose and other scripts. So does any above 48 KB.
+- **Each primary tries both coders on every 256th block,** and takes zstd while that is 5% smaller. Blocks under 1 KB are always LZ, and those over 48 KB always zstd.
 - Steps above 160 bytes are now compressed, since opening them costs no set-up.
 
 | By itself, in `testing/primary-cost` | A primary's time | Bytes an order |
@@ -33,9 +33,21 @@ Recorded entries of the plain jar, with warm caches, the best of many passes:
 | Compressing the steps | +0.8% | About −20 |
 | A bit for a match's likely length | +1.5% | −13 |
 
-CLUSTER
+No cluster has yet timed it by itself.
 
-**What is worse.** A block of large orders takes 2.5% more bytes, and 1.6 times as long to open. A block of prose below 3 KB was not measured, and is probably larger. The format is ours to keep for ever.
+**What is worse.** A block of large orders takes 2.5% more bytes, and 1.6 times as long to open. The format is ours to keep for ever.
+
+## Other data
+
+Larkfield's tokens flatter it. These are the sizes of LZ's blocks, as shares of zstd's:
+
+| Records of | 300 bytes | 1 KB | 2.5 KB | 5 KB |
+|---|---|---|---|---|
+| English prose | 0.83 | 1.13 | 1.18 | 1.19 |
+| The same in a script of two bytes a letter | 1.00 | 1.37 | 1.43 | 1.45 |
+| A UUID, a time and an amount | 0.75 | 0.73 | 1.14 | 1.19 |
+
+So such an application keeps zstd for its larger blocks, with its bytes and its cost. An alphabet of 5 bits for hex with punctuation might win the last row.
 
 ## What was tried
 
@@ -63,4 +75,4 @@ An entry still costs about 560 bytes whatever it holds, mostly the first spellin
 ## Wrong guesses
 
 - That it would take 3 µs an order. It takes 5 to 7, or 16% of a primary's time. An order has 85 matches, and each costs about 60 ns however the code is arranged, probably in branches that cannot be predicted.
-- That counting literals of text would tell prose. Cyrillic is all short matches, which are dear. The ratio tells it.
+- That a rule could tell when zstd is better. A count of literals missed Cyrillic, which is all short matches, and a limit on the ratio missed UUIDs. Trying both needs no rule.

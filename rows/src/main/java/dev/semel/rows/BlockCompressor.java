@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import dev.semel.base.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses blocks. A block and its tail are one zstd frame that is flushed between the two, so
@@ -54,29 +55,33 @@ public final class BlockCompressor {
   /** The one with no dictionary. */
   public static final BlockCompressor PLAIN = new BlockCompressor(NO_DICTIONARY);
 
-  private static final BlockCompressor WITH_LZ = new BlockCompressor(NO_DICTIONARY, true);
   private static final ThreadLocal<LzEncoder> LZ = ThreadLocal.withInitial(LzEncoder::new);
 
   private final byte[] dictionary;
-  private final boolean usesLz;
+
+  /** Null if it uses only zstd. */
+  private final @Nullable CoderTrials trials;
 
   /** The dictionary may be empty. */
   public BlockCompressor(byte[] dictionary) {
-    this(dictionary, false);
+    this(dictionary, null);
   }
 
-  private BlockCompressor(byte[] dictionary, boolean usesLz) {
+  private BlockCompressor(byte[] dictionary, @Nullable CoderTrials trials) {
     this.dictionary = dictionary;
-    this.usesLz = usesLz;
+    this.trials = trials;
   }
 
-  /** What takes its place where every reader has feature level 12. */
-  public BlockCompressor withLz() {
-    return dictionary.length == 0 ? WITH_LZ : this;
+  /**
+   * One whose blocks only feature level 12 can read. It learns what suits its blocks, so it is for
+   * one writer.
+   */
+  public static BlockCompressor withLz() {
+    return new BlockCompressor(NO_DICTIONARY, new CoderTrials());
   }
 
   public boolean usesLz() {
-    return usesLz;
+    return trials != null;
   }
 
   public byte[] dictionary() {
@@ -98,11 +103,36 @@ public final class BlockCompressor {
       writeAsTheyAre(rows, tail, out);
       return;
     }
-    LzEncoder lz = usesLz ? LZ.get() : null;
-    if (lz != null && lz.tryEncode(rows, tail)) {
-      writeSmaller(rows, tail, lz.coded(), lz.split(), lz.size(), out);
-      return;
+    if (trials == null || plainBytes > Lz.MOST_BYTES) {
+      writeZstd(rows, tail, out);
+    } else if (plainBytes < LEAST_CODED_BYTES) {
+      writeLz(rows, tail, out);
+    } else {
+      int start = out.size();
+      if (trials.triesNext()) {
+        writeZstd(rows, tail, out);
+        int byZstd = out.size() - start;
+        out.truncate(start);
+        writeLz(rows, tail, out);
+        trials.onTried(out.size() - start, byZstd);
+        out.truncate(start);
+      }
+      if (trials.prefersLz()) {
+        writeLz(rows, tail, out);
+      } else {
+        writeZstd(rows, tail, out);
+      }
     }
+  }
+
+  private static void writeLz(ByteWriter rows, ByteWriter tail, ByteWriter out) {
+    LzEncoder lz = LZ.get();
+    lz.encode(rows, tail);
+    writeSmaller(rows, tail, lz.coded(), lz.split(), lz.size(), out);
+  }
+
+  private void writeZstd(ByteWriter rows, ByteWriter tail, ByteWriter out) {
+    int plainBytes = rows.size() + tail.size();
     Workspace space = WORKSPACE.get();
     if (!Arrays.equals(space.dictionary, dictionary)) {
       space.context.loadDict(dictionary);

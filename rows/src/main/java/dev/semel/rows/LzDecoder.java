@@ -53,7 +53,7 @@ final class LzDecoder {
     if (start == end) {
       return;
     }
-    require(length > 0 && length <= Lz.MOST_BYTES && Lz.isMark(bytes[offset]));
+    require(length > 0 && length <= 2 * Lz.MOST_BYTES && Lz.isMark(bytes[offset]));
     if (coded.length < length + Lz.SLACK_BYTES) {
       coded = new byte[2 * length + Lz.SLACK_BYTES];
     }

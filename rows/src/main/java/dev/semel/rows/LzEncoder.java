@@ -9,14 +9,6 @@ import java.util.Arrays;
 
 /** Writes one {@link Lz} block after another. It is for one thread at a time. */
 final class LzEncoder {
-  /**
-   * Prose takes a quarter less under zstd's own codes, which repays their tables and their time in
-   * a block of this size. It shows by shrinking less than records do.
-   */
-  private static final int LARGE_CODED_BYTES = 3 << 10;
-
-  private static final int POOR_PERCENT = 40;
-
   private static final int HASH_BITS = 11;
   private static final long EACH_BYTE = 0x0101010101010101L;
 
@@ -53,12 +45,9 @@ final class LzEncoder {
 
   private int pendingBits;
 
-  /** Codes rows and their tail into {@link #coded}, or returns false if zstd suits them better. */
-  boolean tryEncode(ByteWriter rows, ByteWriter tail) {
+  /** Codes rows and their tail, of at most {@link Lz#MOST_BYTES}, into {@link #coded}. */
+  void encode(ByteWriter rows, ByteWriter tail) {
     int end = rows.size() + tail.size();
-    if (end > Lz.MOST_BYTES) {
-      return false;
-    }
     System.arraycopy(rows.array(), 0, plain, 0, rows.size());
     System.arraycopy(tail.array(), 0, plain, rows.size(), tail.size());
     Arrays.fill(places, (char) 0);
@@ -66,15 +55,9 @@ final class LzEncoder {
     lastDistance = 1;
     otherDistance = 1;
     size = 0;
-    if (!tryEncodePart(0, rows.size())) {
-      return false;
-    }
+    encodePart(0, rows.size());
     split = size;
-    return tryEncodePart(rows.size(), end);
-  }
-
-  private boolean isPoor(int plainBytes) {
-    return size > LARGE_CODED_BYTES && 100 * size > POOR_PERCENT * plainBytes;
+    encodePart(rows.size(), end);
   }
 
   byte[] coded() {
@@ -90,9 +73,9 @@ final class LzEncoder {
     return size;
   }
 
-  private boolean tryEncodePart(int start, int end) {
+  private void encodePart(int start, int end) {
     if (start == end) {
-      return true;
+      return;
     }
     pending = Lz.MARK;
     pendingBits = Lz.MARK_BITS;
@@ -101,13 +84,11 @@ final class LzEncoder {
     int literals = start;
     for (int at = Math.max(start, 1); at <= end - LEAST_MATCH; ) {
       long next = word(bytes, at);
-      int slot = (int) next * 0x9E3779B1 >>> (Integer.SIZE - HASH_BITS);
+      int slot = ((int) next * 0x9E3779B1) >>> (Integer.SIZE - HASH_BITS);
       int source = table[slot];
       table[slot] = (char) at;
       if ((int) word(bytes, source) != (int) next) {
         at += bytesOfWord(next) + 1;
-      } else if (isPoor(literals)) {
-        return false;
       } else {
         at = putSequence(bytes, literals, at, chooseDistance(bytes, at, at - source, end), end);
         literals = at;
@@ -117,7 +98,6 @@ final class LzEncoder {
       putLiterals(bytes, literals, end);
     }
     size += pendingBits > 0 ? 1 : 0;
-    return !isPoor(end);
   }
 
   /**

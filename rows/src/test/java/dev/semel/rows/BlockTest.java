@@ -50,7 +50,7 @@ class BlockTest {
       if (round == 2) {
         compressor = new BlockCompressor(bytes(500, true));
       } else if (round == 4) {
-        compressor = BlockCompressor.PLAIN.withLz();
+        compressor = BlockCompressor.withLz();
       }
       for (int valueBytes : sizes) {
         for (int tailBytes : sizes) {
@@ -67,6 +67,28 @@ class BlockTest {
     writer.add(text("key"), value);
     assertTrue(writer.seal(1, 8, other).payloadLength() < 100);
     assertTrue(roundTrip(value, new byte[100]) > 500);
+  }
+
+  @Test
+  void aWriterFollowsItsDataToTheCoderThatSuitsIt() {
+    compressor = BlockCompressor.withLz();
+    for (boolean isProse : new boolean[] {true, false, true}) {
+      Block last = null;
+      for (int blocks = 0; blocks < 3000; blocks++) {
+        StringBuilder value = new StringBuilder();
+        if (isProse) {
+          random.ints(1000, 'а', 'я').forEach(value::appendCodePoint);
+        } else {
+          random.longs(60).forEach(it -> value.append("{\"id\":\"%016x\"}".formatted(it)));
+        }
+        writer.add(text("key"), text(value.toString()));
+        last = writer.seal(1, 8, compressor);
+        assertArrayEquals(text(value.toString()), reader.open(last).find(text("key")));
+      }
+      ByteReader payload = new ByteReader(last.bytes(), last.payloadOffset(), last.payloadLength());
+      assertEquals(1, payload.varint() & 1);
+      assertEquals(!isProse, Lz.isMark((byte) payload.int8()));
+    }
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.semel.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.semel.base.ByteReader;
@@ -39,31 +38,29 @@ class LzTest {
 
   @Test
   void anyMixOfLettersAndRepeatsComesBack() {
-    int taken = 0;
     for (int round = 0; round < 20_000; round++) {
       byte[] plain = mixed(random.nextInt(1, round % 200 == 0 ? Lz.MOST_BYTES + 1 : 1500));
       int split =
           random.nextInt(4) == 0 ? plain.length * (round & 1) : random.nextInt(plain.length);
-      if (encode(encoder, plain, split)) {
-        taken++;
-        assertArrayEquals(plain, decode(coded(encoder), encoder.split(), split, plain.length));
-      }
+      encode(encoder, plain, split);
+      assertArrayEquals(plain, decode(coded(encoder), encoder.split(), split, plain.length));
     }
-    assertTrue(taken >= 19_900);
   }
 
   @Test
   void theLongestRunsAndTheFarthestMatchComeBack() {
     byte[] digits = new byte[Lz.MOST_BYTES];
-    for (int i = digits.length - 2000; i < digits.length; i++) {
+    for (int i = 0; i < digits.length; i++) {
       digits[i] = (byte) ALPHABETS[1].charAt(random.nextInt(16));
     }
+    byte[] noise = new byte[Lz.MOST_BYTES];
+    random.nextBytes(noise);
     byte[] farMatch = new byte[Lz.MOST_BYTES];
     byte[] word = " a word that comes again".getBytes(UTF_8);
     System.arraycopy(word, 0, farMatch, 1, word.length);
     System.arraycopy(word, 0, farMatch, farMatch.length - word.length, word.length);
-    for (byte[] plain : new byte[][] {digits, farMatch, new byte[Lz.MOST_BYTES]}) {
-      assertTrue(encode(encoder, plain, plain.length));
+    for (byte[] plain : new byte[][] {digits, noise, farMatch, new byte[Lz.MOST_BYTES]}) {
+      encode(encoder, plain, plain.length);
       assertArrayEquals(plain, decode(coded(encoder), encoder.split(), plain.length, plain.length));
     }
   }
@@ -75,8 +72,9 @@ class LzTest {
       byte[] longer = mixed(400);
       byte[] plain = Arrays.copyOf(longer, random.nextInt(1, 400));
       LzEncoder fresh = new LzEncoder();
-      assertTrue(
-          encode(encoder, longer, 0) && encode(encoder, plain, 0) && encode(fresh, plain, 0));
+      encode(encoder, longer, 0);
+      encode(encoder, plain, 0);
+      encode(fresh, plain, 0);
       assertArrayEquals(coded(fresh), coded(encoder));
     }
   }
@@ -86,7 +84,7 @@ class LzTest {
     int refused = 0;
     for (int round = 0; round < 50_000; round++) {
       byte[] plain = mixed(random.nextInt(2, 300));
-      assertTrue(encode(encoder, plain, plain.length / 2));
+      encode(encoder, plain, plain.length / 2);
       byte[] coded = coded(encoder);
       for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
         coded[random.nextInt(coded.length)] = (byte) (random.nextInt(256) * random.nextInt(2));
@@ -98,17 +96,6 @@ class LzTest {
       }
     }
     assertTrue(refused > 10_000);
-  }
-
-  @Test
-  void muchProseAndLargeBlocksAreLeftToZstd() {
-    StringBuilder prose = new StringBuilder();
-    random.ints(4000, 'а', 'я').forEach(prose::appendCodePoint);
-    assertFalse(encode(encoder, prose.toString().getBytes(UTF_8), 0));
-    assertFalse(encode(encoder, new byte[Lz.MOST_BYTES + 1], 0));
-    byte[] noise = new byte[Lz.MOST_BYTES];
-    random.nextBytes(noise);
-    assertFalse(encode(encoder, noise, 100));
   }
 
   private byte[] mixed(int length) {
@@ -130,8 +117,8 @@ class LzTest {
     return Arrays.copyOf(out.array(), length);
   }
 
-  private static boolean encode(LzEncoder encoder, byte[] plain, int split) {
-    return encoder.tryEncode(
+  private static void encode(LzEncoder encoder, byte[] plain, int split) {
+    encoder.encode(
         new ByteWriter().raw(plain, 0, split),
         new ByteWriter().raw(plain, split, plain.length - split));
   }

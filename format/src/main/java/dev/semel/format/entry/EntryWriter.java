@@ -45,6 +45,7 @@ public final class EntryWriter implements Version1.Target {
   private static final byte[] NO_KEY = new byte[0];
 
   private final BlockWriter noRows;
+  private final BlockCompressor withLz = BlockCompressor.withLz();
   private final OpenBlocks blocks;
   private final ByteWriter steps = new ByteWriter(1024);
   private final ByteWriter body = new ByteWriter(4096);
@@ -252,7 +253,9 @@ public final class EntryWriter implements Version1.Target {
   }
 
   private BlockCompressor compressorOfNext() {
-    return featureLevel >= FeatureLevel.FEWER_CHOICES ? nextCompressor.withLz() : nextCompressor;
+    return featureLevel >= FeatureLevel.FEWER_CHOICES && nextCompressor.dictionary().length == 0
+        ? withLz
+        : nextCompressor;
   }
 
   private boolean compressesSteps() {
