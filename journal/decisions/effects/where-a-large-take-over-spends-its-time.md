@@ -31,7 +31,15 @@ In [this patch](large-survey-steps.patch), while all that a survey finds goes to
 
 The second column is noise. The cost is a longer turn for each read: up to a window of effects, where it was about 3,000. Its test counts the reads of 60 MB, which fall from 30 to at most 5.
 
-It gains 8% and still misses 2 s. It also took a new primary 1% over a budget of 2 MB in `FailingBacklogTest`, even once the next read waited for room. The larger reads without the prompt start were not timed.
+A machine of 32 cores ran three more, once each:
+
+| | Until the receivers see all closed | Until the last inherited handler has run |
+|---|---|---|
+| Before | 1.65 s | 9.3 s |
+| After | 1.63 s | 6.9 s |
+| After, and new orders are braked at once in place of after 2 s | 1.86 s | 9.6 s |
+
+So it gains 8% on the small machine, and nothing that one run can show on the large one. The first pair and these three also had a fault, since mended, that read outcomes ahead again in every slice. It also took a new primary 1% over a budget of 2 MB in `FailingBacklogTest`, even once the next read waited for room. The larger reads without the prompt start were not timed.
 
 ## Not done
 
