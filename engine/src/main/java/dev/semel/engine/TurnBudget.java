@@ -11,7 +11,7 @@ public final class TurnBudget {
 
   /** The time for one kind of work. */
   public static final class Share {
-    private final long nanos;
+    private long nanos;
     private final @Nullable Share whole;
     private long spentNanos;
 
@@ -30,6 +30,10 @@ public final class TurnBudget {
 
     public long spentNanos() {
       return spentNanos;
+    }
+
+    public void allowAtLeast(long totalNanos) {
+      nanos = Math.max(nanos, totalNanos);
     }
 
     public void spend(long moreNanos) {

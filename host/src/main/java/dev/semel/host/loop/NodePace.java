@@ -5,23 +5,23 @@ import dev.semel.host.policy.Policy.Pace;
 import dev.semel.host.policy.Policy.Placement;
 
 /**
- * Spaces the turns of all of a node's loops by the work of the whole node. More work makes turns
- * longer, which makes the work less. A loop that went by its own work would turn faster whenever it
- * was relieved, and fill itself again with the cost of its turns.
+ * Spaces the turns of all of a node's loops by the load of the whole node. A loop that went by its
+ * own work would turn faster whenever it was relieved, and fill itself again with the cost of its
+ * turns.
+ *
+ * <p>Any work makes turns a little longer, which makes that work less. Only handlers' work makes
+ * them longer still, since it alone tells a heavy load from the cost of quick turns.
  */
 final class NodePace {
   /** How many loops' whole time the node's work takes. */
   private final MovingAverage work = new MovingAverage(Placement.WORK_MEMORY_NANOS);
 
-  private final double slowestWork;
+  private final MovingAverage handlersWork = new MovingAverage(Placement.WORK_MEMORY_NANOS);
   private boolean apart;
 
-  NodePace(int loops) {
-    slowestWork = Math.min(loops, Pace.SLOWEST_WORK);
-  }
-
-  void review(long periodNanos, long busyNanos) {
+  void review(long periodNanos, long busyNanos, long handlersNanos) {
     work.add((double) busyNanos / periodNanos, periodNanos);
+    handlersWork.add((double) handlersNanos / periodNanos, periodNanos);
     apart = work.value() > (apart ? Pace.TOGETHER_WORK : Pace.APART_WORK);
   }
 
@@ -30,10 +30,12 @@ final class NodePace {
     return apart;
   }
 
-  /** For a loop that holds primaries. Waiting saves little until the work is near its slowest. */
+  /** For a loop that holds primaries. */
   long intervalNanos() {
-    double share = Math.min(1, work.value() / slowestWork);
-    return (long) (Pace.LONGEST_INTERVAL_NANOS * share * share);
+    double busy = Math.clamp(work.value() - Pace.PROMPT_WORK, 0, 1);
+    double heavy = Math.min(1, handlersWork.value() / Pace.HEAVY_WORK);
+    return (long)
+        Math.max(Pace.BUSY_INTERVAL_NANOS * busy, Pace.HEAVY_INTERVAL_NANOS * heavy * heavy);
   }
 
   /** For the replication loop while it holds none. A commit passes through three of its turns. */

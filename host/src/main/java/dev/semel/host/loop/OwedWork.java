@@ -87,15 +87,15 @@ final class OwedWork {
     return (!callers.isEmpty() && callNanos > 0) || (hasOutcomes() && outcomes.leftNanos() > 0);
   }
 
-  /** The groups take turns, and one that is cut short goes last. */
-  void runSlice() {
+  /** The groups take turns, and one that is cut short goes last. Returns the time spent. */
+  long runSlice() {
     if (running != null) {
       // This only finishes what the old thread began. The sockets are read before any more is done.
       var _ = running.runOutcomes(0);
       addOutcomes(running);
       running = null;
       beginTurn(0, new Share(0));
-      return;
+      return 0;
     }
     long startNanos = nanoTime.getAsLong();
     long nowNanos = startNanos;
@@ -123,5 +123,6 @@ final class OwedWork {
       nowNanos = nanoTime.getAsLong();
     }
     outcomes.spend(nowNanos - calledNanos);
+    return nowNanos - startNanos;
   }
 }

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class NodePaceTest {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
-  private NodePace pace = new NodePace(9);
+  private final NodePace pace = new NodePace();
+  private double handlersWork;
 
   @Test
   void aQuietNodeHardlyWaitsAndKeepsToOneLoop() {
@@ -24,10 +25,20 @@ class NodePaceTest {
 
   @Test
   void aNodeWithOneLoopSlowsItsTurnsBeforeThatIsFull() {
-    pace = new NodePace(1);
-    runSeconds(10, () -> 0.75);
+    runSeconds(10, () -> 0.95);
 
     assertThat(pace.intervalNanos()).isGreaterThan(MILLISECONDS.toNanos(2));
+  }
+
+  @Test
+  void theCostOfTurnsAloneNeverMakesThemLong() {
+    handlersWork = 0.6;
+    runSeconds(10, () -> 3);
+    assertThat(pace.intervalNanos()).isEqualTo(MILLISECONDS.toNanos(3));
+
+    handlersWork = 1.2;
+    runSeconds(10, () -> 2);
+    assertThat(pace.intervalNanos()).isEqualTo(MILLISECONDS.toNanos(7));
   }
 
   /** Each turn of each loop has a cost of its own, so the pace changes the work that sets it. */
@@ -35,6 +46,7 @@ class NodePaceTest {
   void everyLoadHasOnePaceToWhichItReturnsAfterAHiccup() {
     for (double load = 0.1; load < 3; load += 0.1) {
       double orders = load;
+      handlersWork = load / 2;
       DoubleSupplier work = () -> orders + Math.min(orders, 2.5e6 / (pace.intervalNanos() + 1));
       runSeconds(10, work);
       long before = pace.intervalNanos();
@@ -53,7 +65,7 @@ class NodePaceTest {
 
   private void runSeconds(int seconds, DoubleSupplier work) {
     for (int period = 0; period < 10 * seconds; period++) {
-      pace.review(PERIOD_NANOS, (long) (work.getAsDouble() * PERIOD_NANOS));
+      pace.review(PERIOD_NANOS, (long) (work.getAsDouble() * PERIOD_NANOS), (long) (handlersWork * PERIOD_NANOS));
     }
   }
 }
