@@ -100,6 +100,17 @@ class AdmissionTest {
   }
 
   @Test
+  void aLoopThatBrieflyLosesItsProcessorBorrowsMoreBeforeClientsWait() {
+    Admission admission = new Admission(0);
+    long debtNanos = MILLISECONDS.toNanos(400);
+    assertThat(admission.beforeHandlers(debtNanos, 1).requests.leftNanos()).isOne();
+    admission.afterHandlers(0.5, 1);
+
+    TurnBudget crowded = admission.beforeHandlers(debtNanos, 2);
+    assertThat(crowded.requests.leftNanos()).isGreaterThan(crowded.outcomes.leftNanos());
+  }
+
+  @Test
   void aPauseOfSecondsIsNoOverload() {
     cluster.run(0.6, 5);
     cluster.pause(0, 2_000);

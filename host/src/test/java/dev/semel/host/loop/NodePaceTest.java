@@ -65,7 +65,10 @@ class NodePaceTest {
 
   private void runSeconds(int seconds, DoubleSupplier work) {
     for (int period = 0; period < 10 * seconds; period++) {
-      pace.review(PERIOD_NANOS, (long) (work.getAsDouble() * PERIOD_NANOS), (long) (handlersWork * PERIOD_NANOS));
+      pace.review(
+          PERIOD_NANOS,
+          (long) (work.getAsDouble() * PERIOD_NANOS),
+          (long) (handlersWork * PERIOD_NANOS));
     }
   }
 }
