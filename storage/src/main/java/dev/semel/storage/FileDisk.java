@@ -43,6 +43,7 @@ public final class FileDisk implements Disk, Closeable {
    */
   private static final int MOST_FILLED_BYTES = 1 << 20;
 
+  private static final int PAGE_BYTES = 64 << 10;
   private static final int READ_BYTES = 256 << 10;
 
   /** A call that may be repeated, since it names its offset. */
@@ -184,10 +185,10 @@ public final class FileDisk implements Disk, Closeable {
       write(name, offset, ByteBuffer.wrap(bytes, 0, length));
       return;
     }
+    int mostBytes = trickle.pieceBytes();
     for (int at = 0, piece; at < length; at += piece) {
       // Pieces end where pages do, so that none is written twice.
-      piece =
-          (int) Math.min(length - at, Trickle.PIECE_BYTES - (offset + at) % Trickle.PIECE_BYTES);
+      piece = Math.min(length - at, mostBytes - (int) ((offset + at) % PAGE_BYTES));
       trickle.await(piece);
       write(name, offset, ByteBuffer.wrap(bytes, at, piece));
       if (at + piece < length) {

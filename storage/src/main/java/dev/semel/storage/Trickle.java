@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * bears on nothing but speed. Thread-safe.
  */
 public final class Trickle {
-  /** A disk of 125 MB/s takes a millisecond for this, and counts it as one operation. */
-  static final int PIECE_BYTES = 128 << 10;
+  /** Each piece costs a sleep and a request to the disk, so there are about this many a second. */
+  private static final int PIECES_A_SECOND = 64;
+
+  static final int LEAST_PIECE_BYTES = 128 << 10;
+  private static final int MOST_PIECE_BYTES = 1 << 20;
 
   /** A limit that nobody renews is lifted after this long, so that a node can always stop. */
   private static final long LIMIT_NANOS = SECONDS.toNanos(1);
@@ -61,6 +64,13 @@ public final class Trickle {
 
   public void lift() {
     limit = null;
+  }
+
+  /** How much to write at once. It is a power of two. */
+  int pieceBytes() {
+    Limit present = limit;
+    long bytes = present == null ? MOST_PIECE_BYTES : present.bytesPerSecond / PIECES_A_SECOND;
+    return Math.clamp(Long.highestOneBit(bytes), LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
   }
 
   /** Waits until so many bytes may be written. */

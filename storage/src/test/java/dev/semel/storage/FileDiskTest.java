@@ -66,11 +66,11 @@ class FileDiskTest {
 
   @Test
   void onlyATricklesOwnTasksWaitAndTheirPiecesMakeTheSameFile() throws IOException {
-    byte[] bytes = new byte[8 * Trickle.PIECE_BYTES];
+    byte[] bytes = new byte[8 * Trickle.LEAST_PIECE_BYTES];
     new Random(1).nextBytes(bytes);
     AtomicLong now = new AtomicLong();
     Trickle trickle = new Trickle(now::get, now::addAndGet);
-    trickle.limit(100L * Trickle.PIECE_BYTES);
+    trickle.limit(100L * Trickle.LEAST_PIECE_BYTES);
     try (FileDisk disk = new FileDisk(folder)) {
       disk.create("file", 0);
       disk.write("file", 0, bytes, 100);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrickleTest {
   private long nowNanos;
@@ -32,6 +34,14 @@ class TrickleTest {
     trickle.lift();
 
     assertThat(millisOfWrites(3)).containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 128", "12, 128", "45, 512", "500, 1024"})
+  void aHigherRateHasLargerPieces(long megabytesASecond, int kibibytes) {
+    trickle.limit(megabytesASecond * 1_000_000);
+
+    assertThat(trickle.pieceBytes()).isEqualTo(kibibytes << 10);
   }
 
   private List<Long> millisOfWrites(int count) {
