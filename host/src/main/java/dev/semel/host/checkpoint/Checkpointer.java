@@ -146,6 +146,8 @@ public final class Checkpointer {
   }
 
   /**
+   * Sets the writers' pace, and starts the round and the turns that are due.
+   *
    * @param isShortOfRoom whether clients may be waiting for the memory or disk that a round frees
    */
   public void tick(long now, List<GroupStatus> groups, boolean isShortOfRoom) {

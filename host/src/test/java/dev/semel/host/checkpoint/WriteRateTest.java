@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WriteRateTest {
   private static final long SLICE_NANOS = 100_000_000;
   private static final double LOGGED_A_SLICE = 6e6;
-  private static final long USUAL_BACKLOG = HostSettings.DEFAULTS.checkpointBytes();
+  private static final double USUAL_BACKLOG = (double) HostSettings.DEFAULTS.checkpointBytes();
 
   private final WriteRate rate = new WriteRate(HostSettings.DEFAULTS);
   private long nowNanos;
