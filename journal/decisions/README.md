@@ -209,14 +209,16 @@
 | [Compressing without dictionaries](storage/no-dictionaries.md) | in force |
 | [Disks that fill, and sectors that cannot be read](storage/full-disks.md) | in force |
 | [Erasing a key](storage/erasure.md) | in force |
+| [Even checkpoints, which yield to the log](storage/even-checkpoints.md) | in force |
 | [Hot rows stay out of RocksDB](storage/hot-rows.md) | in force |
 | [Keeping only what a chain has used](storage/kept-records.md) | in force |
+| [Late work and effects in flight, at no extra cost](storage/recent-effects-written-once.md) | in force |
 | [One index for a primary's rows](storage/rows-in-memory.md) | in force |
-| [Storing open effects without opening them](storage/recent-effects.md) | in force |
-| [The shared log](storage/shared-log.md) | in force |
 | [What grows with a store](storage/large-stores.md) | in force |
 | [Expiry without deletes](storage/expiry.md) | partly replaced |
 | [Freeing a log that 64 groups share](storage/checkpoint-rounds.md) | partly replaced |
+| [Storing open effects without opening them](storage/recent-effects.md) | partly replaced |
+| [The shared log](storage/shared-log.md) | partly replaced |
 | [Dictionaries without text](storage/dictionaries-without-text.md) | replaced |
 | [Rows for waiting handlers](storage/rows-for-waiting-handlers.md) | replaced |
 | [The state store](storage/state-store.md) | replaced |

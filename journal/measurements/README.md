@@ -63,12 +63,12 @@
 | [What a primary spends on an order](speed/a-primarys-work.md) | latest |
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
-| [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
 | [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
 | [What the nine rules cost](speed/the-price-of-level-12.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
 | [Where the time goes at the peak](speed/where-the-time-goes.md) | latest |
+| [Why the peak collapsed on a disk](speed/the-collapse-on-a-disk.md) | latest |
 | [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |
 | [From settling the peak to holding it](speed/holding-the-peak.md) | superseded |
 | [Looking for slack at the peak](speed/slack-at-peak.md) | superseded |
@@ -76,6 +76,7 @@
 | [The baseline](speed/baseline.md) | superseded |
 | [The figures of release 1.0.0](speed/figures-of-1.0.0.md) | superseded |
 | [What a nearly idle cluster costs](speed/idle-cost.md) | superseded |
+| [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | superseded |
 | [What the fixes of level 8 cost the headline](speed/the-price-of-level-8.md) | superseded |
 | [What the fixes up to level 10 cost the headline](speed/the-price-of-level-10.md) | superseded |
 | [What the fixes up to level 9 cost the headline](speed/the-price-of-level-9.md) | superseded |

@@ -1,6 +1,6 @@
 # Freeing a log that 64 groups share
 
-Status: partly replaced by [Catching up](../replication/catching-up.md).
+Status: partly replaced by [Catching up](../replication/catching-up.md) and [Even checkpoints, which yield to the log](even-checkpoints.md).
 
 ## The problem
 

@@ -53,7 +53,7 @@ The entries and blocks shrank by other changes. **The target of 6,200 is missed.
 
 ## The writers' CPU
 
-It has not fallen: about 21 µs an order at the peak, against a budget of 10, and about 31 until the first files expire. That difference is the kernel clearing pages for its cache, in a virtual machine whose host must first supply them.
+It has not fallen. It is about 21 µs an order at the peak, against a budget of 10, and about 31 until the first files expire. That difference is the kernel clearing pages for its cache, in a virtual machine whose host must first supply them.
 Backups could drop their pages at once, but a new primary would then read its recent orders from the disk. The rest is flat: following steps 4, indexes 3, the kernel's writes and syncs 6.
 
 **Tests.** `PageRewriteTest`, `ApplierTest`, `BlockStoreTest`, and the store's model, whose transient rows now repeat blocks through crashes, expiry and snapshots. The simulator's seed 2 catches the planted mistakes 14d and 21r.

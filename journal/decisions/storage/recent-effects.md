@@ -1,6 +1,6 @@
 # Storing open effects without opening them
 
-Status: in force.
+Status: partly replaced by [Late work and effects in flight, at no extra cost](recent-effects-written-once.md).
 
 ## The problem
 

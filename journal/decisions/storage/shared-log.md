@@ -1,6 +1,6 @@
 # The shared log
 
-Status: in force.
+Status: partly replaced by [Even checkpoints, which yield to the log](even-checkpoints.md).
 
 A node's 64 replicas must make entries durable with 2 ms syncs, five nodes may share one disk, and a boot
 must tell a torn write (cut it off) from rot (take a new identity).

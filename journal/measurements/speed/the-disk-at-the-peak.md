@@ -1,6 +1,6 @@
 # What the disk does at the peak, and two designs that did not help
 
-Status: latest.
+Status: superseded by [Why the peak collapsed on a disk](the-collapse-on-a-disk.md).
 
 ## The problem
 

@@ -16,7 +16,8 @@ final class Lateness {
   /** One thread at a time calls it. */
   @SuppressWarnings("NonAtomicVolatileUpdate")
   void onSync(long tookNanos) {
-    quickestNanos = Math.min((double) Math.max(1, tookNanos), quickestNanos + quickestNanos / MEMORY_SYNCS);
+    quickestNanos =
+        Math.min((double) Math.max(1, tookNanos), quickestNanos + quickestNanos / MEMORY_SYNCS);
     nanos += Math.max(0, tookNanos - 2 * (long) quickestNanos - GRACE_NANOS);
   }
 
