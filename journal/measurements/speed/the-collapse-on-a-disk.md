@@ -17,9 +17,10 @@ The machine had a disk of 32 GiB. The next run there watched its free space:
 |---|---|
 | Before the run | 18.5 GB |
 | While the load ran | 200 MB less each second |
+| Seconds 60 to 81 | Still enough. The p99 was 14 to 23 ms. |
 | From second 82, when a node first said that it was short | 0.3 to 2.3 GB, and 17% of the run's orders were refused |
 
-A retention of 60 s keeps about 90 s of orders, since a bucket is 16 s wide, the slowest calls hold expiry back, and files go only after a round. So the data is largest just before it levels, at about 4 GB a node. The services' ledgers grow beside it by 46 MB/s.
+A retention of 60 s keeps about 90 s of orders, since a bucket is 16 s wide, the slowest calls hold expiry back, and files go only after a round. So the data is largest just before it levels, at about 4 GB a node.
 A folder in memory had a larger limit. The earlier runs recorded no free space, so it is an inference that they met the same end.
 
 **The late calls follow.** A node that is short of disk could not spool an answer, so a third party gets only as many calls at once as memory has room for at their largest: about 50 from each group, where the peak needs 500.
@@ -44,10 +45,11 @@ Runs with room enough have collapsed too, after a cold start or while the host w
 ## Wrong guesses
 
 - **Expiry, deletions and discards.** In that trace, the five seconds with the most discards, 446 MB/s, refused nothing. Spells began near expiry only because the data is then largest.
+- **The services' ledgers** write 46 MB/s, but are recycled once they are audited.
 - **Loops at a limit, or calls that starve.** The first stuck trace had been taken for both.
 - **The new trickle.** It did have [a fault under steal](../../decisions/storage/even-checkpoints.md#what-failed), but the stuck runs had no late syncs, and a node that is short of room lifts it.
 
 ## What is left
 
-No run has yet held the peak for five minutes on a disk with room, nor at full size on capped disks. The lab's own five nodes and ledgers need about 45 GB for the first.
+No run has yet held the peak for five minutes on a disk with room, nor at full size on capped disks. By a run at a quarter of the peak, the first needs 22 to 25 GB.
 A cluster whose data only just outgrows its disks refuses far more than the excess. Its reserve could count as room for answers, and let the calls go on.
