@@ -58,6 +58,7 @@ Bodies of 200 KB took 540 to 660 µs before and 490 to 650 after, and HTTP/1.1 t
 A frame is now copied once more on its way to a plain socket. In profiles that is 3% of the client's time there, and **the one place that got slower**. A body of announced length allocates 475 KB in place of 794.
 
 `bin/larkfield ways` had no failure. Orders cost the loops 2,303 µs before and 2,253 after, and reads 906 and 1,213. Those are single runs at 1,000 a second, where nearly all of the cost is fixed, and the machine's other cores were overloaded.
+Two more runs of each, in turn, gave reads 1,880 and 1,763 before and 1,786 and 1,266 after, and large orders 3,240 and 3,340 against 3,236 and 2,820. So it shows no change either way.
 
 ## System calls
 
