@@ -78,6 +78,16 @@ These showed no gain by themselves, or were not timed so:
 
 ## On real nodes
 
+The settings took turns for 30 s each within one run of the headline at 70,000 orders a second, on 32 cores. Its audit was clean, and nothing was refused. The waits are medians of single seconds.
+
+| | Loops, µs an order | Median wait, ms | p99 |
+|---|---|---|---|
+| **As built** | **147.3 ± 1.5** | 10.8 | 16.1 |
+| No slots | 157.3 ± 1.9 | 10.9 | 19.2 |
+| Every reply is copied | 149.4 ± 1.5 | 10.9 | 17.5 |
+
+So slots save 10 µs, which is 5% of an order on all five nodes. Reading in place saves 2, which is within this run's error.
+
 Two calm profiles at 80,000 orders a second, in µs an order. They ran 40 minutes apart, and the second has other changes too: its handlers took 0.84 of the time.
 
 | | Before | After |
@@ -104,4 +114,4 @@ Two calm profiles at 80,000 orders a second, in µs an order. They ran 40 minute
 ## Tests
 
 `StraightPathTest`, `SlotPagesTest` and `CallRunsTest`. The simulator's limits are so small that a seed makes only about 20 slots, so every eighth also runs with ample ones. `TrueCounts` checks the calls in flight.
-Seed 1 catches the planted mistakes 72a to 72e and 72h. 150 seeds missed 72f and 72g, in which a slot keeps no records or ignores a restart, so each names a test.
+Seed 1 catches the planted mistakes 72a to 72e and 72h. 150 seeds missed 72f and 72g, in which a slot keeps no records or ignores a restart, so each names a test. Mistake 23, a call with no deadline, now takes until seed 395.
