@@ -91,9 +91,9 @@ final class LzDecoder {
     int mask = (1 << width) - 1;
     int four = (int) symbols;
     return (LETTERS[row | (four & mask)] & 0xFFL)
-        | (LETTERS[row | (four >>> width & mask)] & 0xFFL) << 8
-        | (LETTERS[row | (four >>> 2 * width & mask)] & 0xFFL) << 16
-        | (LETTERS[row | (four >>> 3 * width & mask)] & 0xFFL) << 24;
+        | (LETTERS[row | ((four >>> width) & mask)] & 0xFFL) << 8
+        | (LETTERS[row | ((four >>> (2 * width)) & mask)] & 0xFFL) << 16
+        | (LETTERS[row | ((four >>> (3 * width)) & mask)] & 0xFFL) << 24;
   }
 
   private int takeMatch(byte[] plain, int start, int end) {
@@ -134,7 +134,7 @@ final class LzDecoder {
     require(zeros <= MOST_ZEROS);
     int lowBits = zeros + order;
     position += zeros + 1 + lowBits;
-    return (int) (bits >>> (zeros + 1) & ((1 << lowBits) - 1)) + (1 << lowBits) - (1 << order);
+    return (int) ((bits >>> (zeros + 1)) & ((1 << lowBits) - 1)) + (1 << lowBits) - (1 << order);
   }
 
   /** At least the next 57 bits. Those beyond the part mean nothing. */

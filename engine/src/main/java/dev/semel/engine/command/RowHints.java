@@ -48,11 +48,11 @@ final class RowHints {
     for (int i = 0; i < Math.min(records.size(), MOST_HINTS); i++) {
       int hash = records.get(i).row().hint();
       for (int place = 0; place < hints.length; place++) {
-        used |= (hints[place] == hash ? 1 : 0) << Byte.SIZE * place;
+        used |= (hints[place] == hash ? 1 : 0) << (Byte.SIZE * place);
       }
     }
     int habit = destination % HABITS;
-    habits[habit] = (habits[habit] << 1 & ~NEWEST_BITS) | used;
+    habits[habit] = ((habits[habit] << 1) & ~NEWEST_BITS) | used;
   }
 
   /** Reads the cells of the likely rows, or the rows themselves. The result means nothing. */
@@ -60,7 +60,7 @@ final class RowHints {
     int habit = habits[destination % HABITS];
     long sum = 0;
     for (int place = 0; place < hints.length; place++) {
-      if (Integer.bitCount(habit >>> Byte.SIZE * place & 0xFF) >= LEAST_USES) {
+      if (Integer.bitCount((habit >>> (Byte.SIZE * place)) & 0xFF) >= LEAST_USES) {
         sum += pending.touch(hints[place], wholeRows);
       }
     }
