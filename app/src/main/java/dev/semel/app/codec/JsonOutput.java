@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * replaces.
  */
 final class JsonOutput {
+  /** Copying a text whole takes an array, which a text of this length does not repay. */
+  private static final int SHORT_CHARS = 24;
+
   private static final int CHARS_AT_ONCE = 48;
   private static final int LONGEST_ESCAPE = 6;
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
@@ -203,7 +206,8 @@ final class JsonOutput {
   void text(String text) {
     makeRoom(text.length() + 2 + Long.BYTES);
     bytes[size++] = '"';
-    for (int from = copyPlainStart(text); from < text.length(); from += CHARS_AT_ONCE) {
+    int copied = text.length() <= SHORT_CHARS ? 0 : copyPlainStart(text);
+    for (int from = copied; from < text.length(); from += CHARS_AT_ONCE) {
       encode(text, from, Math.min(text.length(), from + CHARS_AT_ONCE));
     }
     bytes[size++] = '"';
