@@ -5,7 +5,15 @@ Status: in force.
 ## The problem
 
 Commands, queries, timers, messages and outcomes each switched over how a run had ended, and each drew keys and wrote decisions in its own way. Every run built about a dozen objects, and copied each value twice.
-Around the handlers, in JSON, rows and compression, an order cost 62 µs and 21 KB at the peak. The aim was half. **That was missed:** a primary is about a seventh quicker, and allocates a quarter less.
+Around the handlers, in JSON, rows and compression, an order cost 62 µs and 21 KB at the peak. The aim was half. **That was missed by far.** These are builds in turn on idle cores, with the straight path of calls in the later one:
+
+| In `testing/primary-cost` | µs an order | Allocated | Logged |
+|---|---|---|---|
+| Before, two copies | 52.9, 52.7 | 26.0 KB | 809 bytes |
+| After, two copies | 45.5, 45.2 | 18.0 KB | 732 |
+| Orders ten times as large: before; after | 149.9; 131.5 | 84 KB; 64 KB | 2,120; 2,144 |
+
+With a timer for each order, at 10,000 a second, one run of each whole build cost 817 and 816 µs, and sent a backup 1,126 and 899 bytes. Such runs differ by 20%.
 
 ## The design
 
@@ -35,6 +43,7 @@ Comparing each slice with its neighbours gives every switch's own effect to 0.2%
 | Hashes and an effect's fields in reused buffers | −1%, between builds, which is noise | −1,400 |
 | The answer and JSON's writer in reused buffers | Not measured apart | −1,200 |
 | ASCII strings without a charset | −0.4% | |
+| Short texts written without an array | −0.4 and +0.4%, which is noise | Less, by an array for each |
 
 A run that lacks a row walks its stack, to see whether it is in a static initialiser. That took 24 µs for 50 frames, nearly all in asking for methods' names, and 5% of the loops when every read missed.
 It now asks only of classes that its thread has not seen running. A walk of 20 frames that asks for no names takes 3 µs.
@@ -52,9 +61,12 @@ Each row leaves out work that is needed, and so bounds what any cleverness there
 | SHA-256; SipHash | −2.6%; −1.4% |
 | The records that a chain keeps, with their bytes | −2.4% |
 | A call's handler, context and path in the tail; its mark | −2.2%; −0.8% |
+| The check of a call's path; of its handler's and context's text | −1.3%; −0.8% |
 | The second call of a record's constructor; the client's answer | −0.9%; −0.8% |
 | The atomic step into the owner's code; the watchdog's lock; the probes of the stack | −0.6%; −0.5%; none |
 | Reading ahead | +6.5% |
+
+These gained 0.4% or less: remembering a row's slot from its read to its write, keeping the encoded form of a call's handler and path, and reading the end of the newest page ahead.
 
 In the profile, the application's own code and JSON each take about an eighth, and the outbox as much.
 
