@@ -33,6 +33,7 @@ final class LoopPlacement {
   /** How many loops the other groups share. */
   private int loopsInUse = 1;
 
+  private int leastLoops;
   private long calmNanos;
   private long shortNanos;
 
@@ -41,6 +42,10 @@ final class LoopPlacement {
     tasks = new double[groups];
     wasLed = new boolean[groups];
     processorShare.set(1);
+  }
+
+  void keepAtLeast(int sharedLoops) {
+    leastLoops = sharedLoops;
   }
 
   /**
@@ -70,7 +75,7 @@ final class LoopPlacement {
     int before = loopsInUse;
     // A calm that a collection or a checkpoint interrupts still adds up.
     boolean calm =
-        loopsInUse > 1
+        loopsInUse > Math.max(1, leastLoops)
             && fullness(new LoopPacking(loopsInUse - 1, sharing, tasks, workATask), loopsInUse - 1)
                 < Placement.FULL_SHARE + Placement.OVERHEAD_SHARE / (loopsInUse - 1);
     calmNanos = Math.max(0, calmNanos + (calm ? periodNanos : -periodNanos));
@@ -87,7 +92,7 @@ final class LoopPlacement {
       work.set(Math.max(0, work.value() - Placement.OVERHEAD_SHARE));
       calmNanos = 0;
     }
-    loopsInUse = Math.min(loopsInUse, loops - hot.length);
+    loopsInUse = Math.min(Math.max(loopsInUse, leastLoops), loops - hot.length);
     int[] wanted =
         (loopsInUse == before ? packing : new LoopPacking(loopsInUse, sharing, tasks, workATask))
             .loopOf();

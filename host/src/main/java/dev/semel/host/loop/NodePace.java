@@ -30,6 +30,12 @@ final class NodePace {
     return apart;
   }
 
+  /** The loops that primaries need to have slack, however cheap their turns have become. */
+  int leastLoops() {
+    return Math.min(
+        (int) Math.ceil(handlersWork.value() / Placement.HANDLERS_SHARE), Placement.FEW_LOOPS);
+  }
+
   /** For a loop that holds primaries. */
   long intervalNanos() {
     double busy = Math.clamp(work.value() - Pace.PROMPT_WORK, 0, 1);

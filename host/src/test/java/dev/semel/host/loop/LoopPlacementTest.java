@@ -128,6 +128,20 @@ class LoopPlacementTest {
   }
 
   @Test
+  void loopsThatAreKeptForSlackGoOnlyAfterACalm() {
+    Arrays.fill(demand, 0.03);
+    placement.keepAtLeast(3);
+    runSeconds(10);
+    assertThat(loopOf).contains(0, 1, 2);
+
+    placement.keepAtLeast(1);
+    runSeconds(1);
+    assertThat(loopsInUse()).isEqualTo(3);
+    runSeconds(20);
+    assertThat(loopsInUse()).isEqualTo(1);
+  }
+
+  @Test
   void catchingUpAfterAHiccupAddsNoLoop() {
     allowLoops(8);
     Arrays.fill(demand, 0.06);

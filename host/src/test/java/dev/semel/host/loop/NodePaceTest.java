@@ -39,6 +39,7 @@ class NodePaceTest {
     handlersWork = 1.2;
     runSeconds(10, () -> 2);
     assertThat(pace.intervalNanos()).isEqualTo(MILLISECONDS.toNanos(7));
+    assertThat(pace.leastLoops()).isBetween(3, 4);
   }
 
   /** Each turn of each loop has a cost of its own, so the pace changes the work that sets it. */
