@@ -101,6 +101,9 @@ public final class Simulation {
   /** Far more steps than a correct run takes. A run that reaches this has a node in a busy loop. */
   private static final long MAX_STEPS = 5_000_000;
 
+  /** Only a destination that is kept busy has the lease or the round that a slot needs. */
+  private static final int BUSY_TIMES = 12;
+
   private final World world;
   private final History history;
   private final List<Counters> counters = new ArrayList<>();
@@ -214,9 +217,9 @@ public final class Simulation {
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
    * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}, half of which are run
    * again with a {@link Standby}. Every eighth has a {@link OnceRun}, as many have groups that
-   * grow, and as many a run with ample limits. Another sixteenth has one of the runs of the package
-   * {@code scale}. Three in 32 also have a run whose handlers are in a {@link FakeWorker}. The
-   * trace, if there is one, gets a line for each thing that happens.
+   * grow, and as many a busy run with ample limits. Another sixteenth has one of the runs of the
+   * package {@code scale}. Three in 32 also have a run whose handlers are in a {@link FakeWorker}.
+   * The trace, if there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -227,7 +230,7 @@ public final class Simulation {
       if (seed % 8 == 7) {
         World ample = new World(seed, trace);
         ClusterShape shape = ClusterShape.draw(ample.prng()).withAmpleLimits();
-        new Simulation(ample, shape, seed % 3 == 0, false).play();
+        new Simulation(ample, shape, seed % 3 == 0, false).play(BUSY_TIMES);
         world.absorb(ample.digest());
         world.coverage().addAll(ample.coverage());
       }
@@ -318,8 +321,12 @@ public final class Simulation {
   }
 
   private void play() {
+    play(1);
+  }
+
+  private void play(int timesTheUsualRate) {
     cluster.machines().forEach(Machine::start);
-    clients.start((double) world.prng().scaled(10, 100));
+    clients.start((double) world.prng().scaled(10, 100) * timesTheUsualRate);
     operator.start();
     watcher.start();
     deployer.start();

@@ -85,7 +85,7 @@ public record ClusterShape(
             .toList());
   }
 
-  /** The same with limits that calls seldom meet, so that most of them begin as slots. */
+  /** The same with limits that calls seldom meet, so that more of them begin as slots. */
   public ClusterShape withAmpleLimits() {
     return new ClusterShape(
         nodes,
