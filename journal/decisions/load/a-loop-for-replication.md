@@ -38,9 +38,9 @@ Settings took turns within one run at 70,000 orders a second on 32 cores, with f
 
 The switches are in [a patch](a-loop-for-replication.patch) against `d16c5576`.
 
-**So the wait is bought with CPU: 6 to 10% of the loops' time.** We had expected the fewer frames to pay for it. They do save 6 µs against direct writes, but every turn now seals, where a busy loop sealed in every third, and half of a loop's cost is by the turn and the seal.
+**So at those paces the wait is bought with CPU: 6 to 10% of the loops' time.** [Longer turns](#the-pace) give about that back at the peak; no run had both them and the old design. We had expected the fewer frames to pay for it. They do save 6 µs against direct writes, but every turn now seals, where a busy loop sealed in every third, and half of a loop's cost is by the turn and the seal.
 Every way to a millisecond less costs 4 to 12 µs an order. The replication loop's pace is the cheapest, and the primaries' the dearest.
-This also answers which of the earlier experiment's switches had saved 4 ms. Outcomes after the seal give 0.7 ms, so the rest is the backups' loop, together with that experiment's one link.
+An earlier experiment with several switches had saved 4 ms. Outcomes after the seal give only 0.7 here, so we infer that the rest was its backups' loop and its one link. Its own switches were not run again.
 
 ## Where a commit's time goes now
 
@@ -60,14 +60,38 @@ The replication loop takes a third of a core at the peak, or 20 µs an order on 
 
 ## The pace
 
-Turns are 5 ms × (work ÷ 2.4 loops)² apart, and replication's a fifth of that. A node with fewer loops reaches 5 ms when they are full. A straight ramp was landed first, and gave 45,000 a second the same turns as the peak, though only the peak is short of processors.
-Longer turns lessen the work that sets them, so each load has one pace, to which it returns. `NodePaceTest` shows that in a model.
+Turns are up to 3 ms apart by the node's work, and up to 7 ms by the square of its handlers' work. Replication's are a fifth of that. These took turns within one run at the peak, on a later build, with a clean audit:
+
+| Turns, and replication's, ms | Loops' µs an order | Median wait, ms | p99 of a usual second |
+|---|---|---|---|
+| 4 and 0.8 | 122 ± 1 | 10.7 | 26.4 |
+| **By the rule** | 113 ± 1 | 12.8 | 20.6 |
+| 7 and 0.8 | 114 ± 1 | 13.2 | 24.8 |
+| 7 and 1.4 | 110 ± 1 | 14.2 | 24.2 |
+| 10 and 1.4 | 107 ± 1 | 16.3 | 30.0 |
+
+Twelve seconds each cannot order the p99s. The whole run's was 29.6 ms, so **the peak was not held.** At 45,000 a second the same build held for 20 s, with a median of 8.3 ms and a p99 of 13.4.
+
+Two rules by the loops' whole work were landed first, a ramp and a square. Neither can work: by estimate, 45,000 a second with turns of 3 ms is nearly as much work as the peak with turns of 7. Handlers' time follows the load, and hardly the pace.
+With turns of 7 ms a loop would sleep on outcomes that its 3 ms had left, so they now get the time between. `NodePaceTest` shows in a model that each load has one pace, to which it returns.
+
+| Also tried, in another run at the peak | Loops' µs an order | Median; p99, ms |
+|---|---|---|
+| Nothing | 133.9 ± 0.8 | 10.5; 21.6 |
+| [Short slices from Linux's scheduler](a-loop-for-replication-slices.patch), for replication and the log's writer | 133.8 | 10.9; 22.9 |
+| The same for all loops too | 133.5 | 10.8; 20.9 |
+| Short slices, and calls every 25 ms in place of 15 | 133.5 | 10.7; 18.9 |
+
+We had expected the slices to cut the three hops whose p99 is 4.5 ms. None of these was kept. The collector's share of the p99 was not measured again.
 
 ## The number of loops
 
 One test replaces four: whether the busiest loop is over 77% busy. From four loops on, that is multiplied by the square of their share of a processor, so a full machine gets no more, and gives some back.
 A loop is added only after half a second of that, or for a take-over, and nothing moves while every loop is full. These were shown only in `LoopPlacementTest`'s model.
-In one run at the peak, four, five and six loops were forced for 15 s each, and took 12.6, 13.3 and 12.9 cores, beside steal that fell meanwhile. So a further loop now costs little, since it adds no frames.
+In one run at the peak, four, five and six loops were forced for 15 s each, and took 12.6, 13.3 and 12.9 cores, beside steal that fell meanwhile. So a further loop seems to cost little, since it adds no frames.
+
+In the pace's run some seconds had waits of 100 to 450 ms, with no slow sync and no steal. We guess that cheap turns had let nodes gather on two loops, 80% busy, which a collection overfills. That was not traced.
+A node now keeps a loop for each 0.4 of its handlers' work, up to four.
 
 ## What went wrong
 

@@ -15,8 +15,8 @@ A loop's *debt* is its waiting calls and outcomes, times the recent cost of one.
 |---|---|
 | Requests get 6 ms × (1 − pressure) of a turn, and owed work 3 ms × (1 + pressure ÷ 2) | So a turn's handlers take 4.5 to 9 ms, however late the work is. |
 | Nothing is refused until the queue holds 700 ms, and grows | The loop's *patience* then falls to 2 ms. It doubles every 300 ms in which few are refused. |
-| The debt may be as much as the patience, between 75 and 300 ms | A slow spell may borrow, and a lasting overload may not. |
-| A loop that waits for processors takes longer turns | Both times are divided by the square of its share of a processor. |
+| The debt may be 300 ms, which shrinks with the patience, to 75 | A slow spell may borrow, and a lasting overload may not. |
+| A loop that waits for processors takes longer turns | Both times are divided by the square of its share of a processor, and so is the debt that a patient loop allows. |
 
 **Why it is stable.** The debt grows only while requests get more than their steady share, and that share falls as the debt grows, with no memory between. The only delay is the services', and what calls in flight can still bring is bounded.
 Each pressure below 1 leaves requests some time, and at 1 a turn still runs one, so no loop is shut. Patience has one way down and one way up, and the way up needs an empty queue.
@@ -42,4 +42,25 @@ These drafts failed with the first seed:
 
 ## On real nodes
 
-They follow.
+Each rule had one run of five nodes on 32 cores at 70,000 orders a second, and one of three nodes on 12 cores at 16,000. All four audits were clean. Waits are the longest, in ms.
+
+| | Five nodes: credit | Debt | Three nodes: credit | Debt |
+|---|---|---|---|---|
+| All frozen for 300 ms | 442 | 522 | 395 | 418 |
+| A burst of 1.5 times for 5 s | 107 | 469 | 49 | 31 |
+| Busy threads on most cores for 2 s | 565 | 2,425, with 18,000 attempts refused | 340 | 643 |
+| Four or five times the load: orders settled a second | About 125,000 | About 145,000 | About 55,000 | About 50,000 |
+| The whole run's p99 of dispatch | 17,700 | 1,600 | 1,100 | 1,100 |
+
+Both runs of five nodes filled their disk as the overload ended, so they say nothing of recovery, and their dispatch is partly the disk's. With three nodes the load itself was up to 2.8 s behind, and refusals ended with its backlog.
+The cold start on 12 cores refused about 10,000 attempts by debt, and 25 on credit; on 32 cores neither refused any.
+
+**So debt is not shown to be better.** It was worse whenever processors were short for a moment, and better in one lasting overload of two. It stays because its turns are bounded and it remembers no rate.
+The loss to busy threads was answered afterwards, by the larger debt of a patient loop that waits for processors. Allowing 700 ms always failed five of the model's scripts, since that much is then still owed when the loop starts to refuse.
+
+Credit is in the parent of the commit "Admit by debt, and remember no rates".
+
+## What is left
+
+The controllers of a busy node went from eleven to ten, and `Policy` has 62 constants for 58, though some only moved there. The aim of a few was missed.
+Messages and timers now share one time among a loop's groups, where each group had its own. Reading sockets is still bounded only by the 50 ms of `ReadTurns`, and a request is read whole before it is refused.
