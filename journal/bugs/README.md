@@ -436,6 +436,7 @@
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
 | [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
+| [Key maps took a handler's memory](load/key-maps-took-a-handlers-memory.md) | fixed |
 | [Large replies to messages exhausted the heap](load/large-replies-to-messages-exhaust-the-heap.md) | fixed |
 | [Listings at a node that lost its majority waited 30 s](load/listings-are-refused-late.md) | fixed |
 | [Many look-ups of keys at once exhausted a primary's heap](load/key-lookups-exhaust-the-heap.md) | fixed |

@@ -59,9 +59,10 @@ A node then leads 22 of 64 groups. `LargeStoreBench` gave two groups their share
 | Let led groups overdraw the budget | All budgets together already fill the heap, and they fill just when two nodes are down. A third node that ran out of memory would stop its groups. |
 | Take the room from the log that is kept for lagging members | A node that was away for 10 s at the peak would need snapshots. |
 | Seal open files early to make room | It frees 130 MB at most, and replicas' files then differ. |
-| **A default heap of 4.5 GB, and two thirds of any heap beyond 4 GB for maps** | Chosen. Maps get 1,029 MB, so the week takes 70% of it. A node takes 0.5 GB more. A machine with under 9 GB gets less, and is warned. |
+| A default heap of 4.5 GB, and two thirds of any heap beyond 4 GB for maps | Built first. Maps got 1,029 MB, but [larger heaps lost limits that programs count on](../../bugs/load/key-maps-took-a-handlers-memory.md). |
+| **The same heap, and a third** | Chosen. That is what the other parts leave. Maps get 850 MB, so the week takes 85% of it. A node takes 0.5 GB more. A machine with under 9 GB gets less, and is warned. |
 
-The price is that other caches grow a third as fast with a large heap. A billion orders on five nodes now need about 9 GB with two down, where they needed 26.
+A billion orders on five nodes now need about 13 GB with two down, where they needed 26.
 
 The status warns at 90% of the room, by the largest groups that a node may have to lead. It names the heap that leaves room for half as much again.
 

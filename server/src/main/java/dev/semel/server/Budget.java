@@ -18,10 +18,10 @@ record Budget(long heapBytes, long files) {
   private static final long DEFAULT_HEAP_BYTES = 4L << 30;
 
   /**
-   * Key maps get this share of a heap beyond that. They alone must grow with the data, and as
-   * primitive arrays they cost the collector little.
+   * Key maps get this share of a heap beyond that: all that is left once the other parts have grown
+   * in proportion. They alone must grow with the data.
    */
-  private static final double KEY_MAP_SHARE = 2.0 / 3;
+  private static final double KEY_MAP_SHARE = 1.0 / 3;
 
   /**
    * What a node needs whatever its limits: classes, buffers, and room for the collector to work.
@@ -31,13 +31,13 @@ record Budget(long heapBytes, long files) {
   /** The least fraction of the default sizes, so that a tiny heap still has limits above zero. */
   private static final double LEAST_SCALE = 1.0 / 32;
 
-  /** For clients' requests and the answers to them, with the default heap. */
+  /** For clients' requests and the answers to them, with a heap of 4 GB. */
   private static final long REQUEST_BYTES = 256 << 20;
 
   /** With less, a loop could not take the largest request or send the largest answer. */
   private static final long LEAST_REQUEST_BYTES_A_LOOP = 4 << 20;
 
-  /** With the default heap. A connection's own buffers take up to about 128 KiB. */
+  /** With a heap of 4 GB. A connection's own buffers take up to about 128 KiB. */
   private static final int CONNECTIONS = 10_000;
 
   /** A group's rows lie in up to two levels of the store, and twice over during a compaction. */
@@ -99,7 +99,7 @@ record Budget(long heapBytes, long files) {
 
   /** For what is better the larger it is, such as a cache. */
   private long scaled(long usual) {
-    return scaledTo(heapBytes - extraMapBytes(), usual);
+    return scaledTo(heapBytes, usual);
   }
 
   private static long scaledTo(long bytes, long usual) {

@@ -24,7 +24,7 @@ class BudgetTest {
 
   /** For a node that leads 13 groups on three loops, as one of five does by default. */
   @ParameterizedTest
-  @ValueSource(longs = {256, 512, 1024, 2048, 4096, 32_768})
+  @ValueSource(longs = {256, 512, 1024, 2048, 4096, 4608, 8192, 32_768})
   void allTheSizesTogetherFitInTheHeap(long mebibytes) {
     Budget budget = new Budget(mebibytes << 20, FILES);
     Limits limits = budget.fit(Limits.DEFAULT);
@@ -41,8 +41,19 @@ class BudgetTest {
   void aLargerHeapMakesCachesLargerAndQueuesNoLonger() {
     Limits limits = new Budget(12L << 30, FILES).fit(Limits.DEFAULT);
 
-    assertThat(limits.cacheBytes()).isGreaterThan(3 * Limits.DEFAULT.cacheBytes() / 2);
+    assertThat(limits.cacheBytes()).isGreaterThan(3 * Limits.DEFAULT.cacheBytes());
     assertThat(limits.uncommittedBytes()).isEqualTo(Limits.DEFAULT.uncommittedBytes());
+  }
+
+  /** Programs count on these, which the manual of an earlier release states for 8 GB. */
+  @Test
+  void keyMapsTakeNothingFromWhatAProgramMayUse() {
+    Budget budget = new Budget(8L << 30, FILES);
+
+    assertThat(budget.fit(Limits.DEFAULT).memoryBytes() >> 20).isGreaterThanOrEqualTo(2116);
+    assertThat(budget.requestBytes(3) >> 20).isGreaterThanOrEqualTo(529);
+    assertThat(budget.fit(HostSettings.DEFAULTS).spareBytes() * 5 / 4 >> 20)
+        .isGreaterThanOrEqualTo(1653);
   }
 
   @Test

@@ -21,8 +21,8 @@ class HeapAdviceTest {
 
   @Test
   void theWarningComesBeforeTheMapsStopFittingAndNamesAHeapThatEndsIt() {
-    assertThat(adviceFor(DEFAULT, 1.45).percentAfterFailures()).isLessThan(100);
-    for (double weeks : new double[] {1.45, 7}) {
+    assertThat(adviceFor(DEFAULT, 1.15).percentAfterFailures()).isLessThan(100);
+    for (double weeks : new double[] {1.15, 7}) {
       String warning = adviceFor(DEFAULT, weeks).warning().orElseThrow();
       String named =
           Pattern.compile("-Xmx(\\d+)g").matcher(warning).results().toList().getFirst().group(1);
