@@ -58,6 +58,16 @@ The cold start on 12 cores refused about 10,000 attempts by debt, and 25 on cred
 **So debt is not shown to be better.** It was worse whenever processors were short for a moment, and better in one lasting overload of two. It stays because its turns are bounded and it remembers no rate.
 The loss to busy threads was answered afterwards, by the larger debt of a patient loop that waits for processors. Allowing 700 ms always failed five of the model's scripts, since that much is then still owed when the loop starts to refuse.
 
+With that change, the two rules then took turns three times within one run at 80,000 a second, with a clean audit and no order refused in the end:
+
+| Longest waits, ms | Credit | Debt |
+|---|---|---|
+| 24 busy threads for 2 s | 2,048; 522; 565 | 1,958; 553; 303 |
+| A burst of 1.5 times for 5 s | 80; 78; 84 | 293; 71; 516 |
+
+So they are now level under busy threads, and **credit is better in a burst.** We guess that debt takes time from requests too early, on a loop that is only just full. That may also be behind [the peak's slow seconds](a-loop-for-replication.md#the-number-of-loops).
+The two should next be compared on the peak's p99, and credit restored if it wins there.
+
 Credit is in the parent of the commit "Admit by debt, and remember no rates".
 
 ## What is left
