@@ -574,6 +574,7 @@
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
 | [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | fixed |
+| [A checkpoint that no restore needed stopped a standby after the seal](restore/unneeded-checkpoint-stops-a-standby.md) | fixed |
 | [A chosen key took a dropped call's answer](restore/chosen-key-takes-a-dropped-calls-answer.md) | fixed |
 | [A cluster moved silently to a copy of its archive](restore/all-nodes-on-a-copy-split-the-archive.md) | fixed |
 | [A cluster that was called shut out went on acknowledging](restore/shut-out-cluster-goes-on-acknowledging.md) | fixed |
@@ -608,6 +609,7 @@
 | [A lost node's last segments never expired](restore/purged-value-stays-in-a-lost-nodes-stream.md) | fixed |
 | [A lost object that was not the newest went unnoticed](restore/lost-checkpoint-part-goes-unnoticed.md) | fixed |
 | [A message's call acted twice after two restores](restore/restored-message-books-twice.md) | fixed |
+| [A new history borrowed the damaged part that its restore had avoided](restore/new-history-borrows-a-damaged-part.md) | fixed |
 | [A node on a copy of the archive split it](restore/node-on-a-copy-splits-the-archive.md) | fixed |
 | [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
 | [A purge made a dropped event count as taken](restore/purge-acknowledges-a-dropped-event.md) | fixed |

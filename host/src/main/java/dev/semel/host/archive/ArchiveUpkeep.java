@@ -140,7 +140,7 @@ final class ArchiveUpkeep {
           () -> {
             var description = ports.describer().describe(history, cluster.groupCount());
             if (Retention.prune(history, description, now, now - ports.retention().toMillis())) {
-              for (String ancestor : ancestors()) {
+              for (String ancestor : ports.ancestry().before(historyName())) {
                 ports.archive().standby(ancestor).forget();
                 ports.archive().history(ancestor).expire();
               }
@@ -159,14 +159,14 @@ final class ArchiveUpkeep {
     }
   }
 
-  private List<String> ancestors() throws IOException {
-    return ports.ancestry().before(HexFormat.of().toHexDigits(cluster.id, 12));
+  private String historyName() {
+    return HexFormat.of().toHexDigits(cluster.id, 12);
   }
 
   /** A damaged plan must not hold up a checkpoint. */
   private List<String> lenders() throws IOException {
     try {
-      return ancestors();
+      return ports.lenders().before(historyName());
     } catch (BadArchive damaged) {
       return List.of();
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * A node's archive, and how it is used.
  *
  * @param checkpointBytes a group's checkpoint is uploaded after at least this much log
+ * @param lenders those of the ancestors whose parts a checkpoint may borrow
  * @param workers may block on the store for any time, and so give each task a thread at once
  */
 public record ArchivePorts(
@@ -23,6 +24,7 @@ public record ArchivePorts(
     long checkpointBytes,
     Describer describer,
     Ancestry ancestry,
+    Ancestry lenders,
     Executor workers) {
   /** Names the histories that restores have led from to this one, oldest first. */
   public interface Ancestry {

@@ -4,6 +4,7 @@ import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.read.LogPoint;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Checkpoint;
@@ -49,7 +50,11 @@ final class FollowedGroups {
   /** Whether the group lies on some log, at an op whose next entries have not expired. */
   boolean mayGoOn(int group, HistoryReader reader) throws IOException {
     LogPoint point = pointOf(group);
-    return point.hash() != 0 && point.op() >= reader.firstCheckpoint(group).op();
+    try {
+      return point.hash() != 0 && point.op() >= reader.firstCheckpoint(group).op();
+    } catch (BadArchive unknown) {
+      return false; // The group is built from the latest checkpoint, which does not need the first.
+    }
   }
 
   void keepOnly(Collection<Integer> groups) {

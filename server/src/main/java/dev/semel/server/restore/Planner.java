@@ -181,6 +181,19 @@ public final class Planner {
     return Stream.iterate(parents.get(history), Objects::nonNull, parents::get).toList().reversed();
   }
 
+  /**
+   * Those from which its first checkpoints may borrow. A restore to an earlier time has not read
+   * their latest parts, and may have been chosen because one is damaged.
+   */
+  public static List<String> lendersOf(String history, Archive archive) throws IOException {
+    List<String> ancestors = ancestorsOf(history, archive);
+    RestorePlan plan =
+        ancestors.isEmpty()
+            ? null
+            : RestorePlan.find(archive.vault(), RestorePlan.successorOf(ancestors.getLast()));
+    return plan == null || plan.hasLedger() ? List.of() : ancestors;
+  }
+
   boolean takesOver() {
     return request.takeOver();
   }

@@ -196,6 +196,37 @@ class FollowerTest {
   }
 
   @Test
+  void aDamagedCheckpointThatNoRestoreNeedsStopsNeitherAFollowerNorItsTakeOver() throws Exception {
+    follow(1);
+    archive(1, decide(1, 10));
+    checkpoint(1);
+    objects.objects().entrySet().stream()
+            .filter(it -> it.getKey().contains("/groups/1/checkpoints/"))
+            .min(Map.Entry.comparingByKey())
+            .orElseThrow()
+            .getValue()[20] ^=
+        1;
+    archive(1, decide(1, 20));
+
+    assertThat(follow(1).behind()).isEmpty();
+    assertThat(takeOver(null, Trust.AS_FOUND).lastEntryMillis()).isEqualTo(START + 20_000);
+  }
+
+  /** An earlier time is the way around a damaged part, which the next history must not take up. */
+  @Test
+  void onlyARestoreToTheEndBorrows() throws Exception {
+    archive(1, decide(1, 10));
+    Runnable putBack = snapshot();
+    assertThat(Planner.lendersOf(takeOver(null, Trust.AS_FOUND).history(), archive))
+        .containsExactly(HISTORY);
+
+    putBack.run();
+    Folders.delete(folder.resolve("standby"));
+    assertThat(Planner.lendersOf(takeOver(START + 15_000, Trust.AS_FOUND).history(), archive))
+        .isEmpty();
+  }
+
+  @Test
   void aCheckpointThatArrivesAfterTheSealIsNotFollowed() throws Exception {
     history.seal();
     var _ = decide(1, 10);

@@ -173,6 +173,7 @@ public final class FakeArchive {
         checkpointBytes,
         (_, groups) -> new Description(direct().placeAt(URL), groups, Map.of(), Map.of(), Map.of()),
         history -> Planner.ancestorsOf(history, reached),
+        history -> Planner.lendersOf(history, reached),
         task ->
             world.after(
                 suffers(node, Trouble.SLOW)
