@@ -1,6 +1,6 @@
 # Admission by debt
 
-Status: in force.
+Status: rejected.
 
 ## The problem
 
@@ -55,7 +55,7 @@ Each rule had one run of five nodes on 32 cores at 70,000 orders a second, and o
 Both runs of five nodes filled their disk as the overload ended, so they say nothing of recovery, and their dispatch is partly the disk's. With three nodes the load itself was up to 2.8 s behind, and refusals ended with its backlog.
 The cold start on 12 cores refused about 10,000 attempts by debt, and 25 on credit; on 32 cores neither refused any.
 
-**So debt is not shown to be better.** It was worse whenever processors were short for a moment, and better in one lasting overload of two. It stays because its turns are bounded and it remembers no rate.
+**So debt is not shown to be better.** It was worse whenever processors were short for a moment, and better in one lasting overload of two. It was tried for a while because its turns are bounded and it remembers no rate.
 The loss to busy threads was answered afterwards, by the larger debt of a patient loop that waits for processors. Allowing 700 ms always failed five of the model's scripts, since that much is then still owed when the loop starts to refuse.
 
 With that change, the two rules then took turns three times within one run at 80,000 a second, with a clean audit and no order refused in the end:
@@ -66,11 +66,11 @@ With that change, the two rules then took turns three times within one run at 80
 | A burst of 1.5 times for 5 s | 80; 78; 84 | 293; 71; 516 |
 
 So they are now level under busy threads, and **credit is better in a burst.** We guess that debt takes time from requests too early, on a loop that is only just full. That may also be behind [the peak's slow seconds](a-loop-for-replication.md#the-number-of-loops).
-The two should next be compared on the peak's p99, and credit restored if it wins there.
+Credit was therefore restored.
 
-Credit is in the parent of the commit "Admit by debt, and remember no rates".
+Debt is in the commit "Admit by debt, and remember no rates".
 
 ## What is left
 
-The controllers of a busy node went from eleven to ten, and `Policy` has 62 constants for 58, though some only moved there. The aim of a few was missed.
+The controllers of a busy node went from eleven to ten, and `Policy` has 64 constants for 58, though some only moved there. The aim of a few was missed.
 Messages and timers now share one time among a loop's groups, where each group had its own. Reading sockets is still bounded only by the 50 ms of `ReadTurns`, and a request is read whole before it is refused.

@@ -1,6 +1,6 @@
 # Admission on credit
 
-Status: partly replaced by [Admission by debt](admission-by-debt.md).
+Status: in force.
 
 ## The problem
 

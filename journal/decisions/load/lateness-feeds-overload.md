@@ -1,6 +1,6 @@
 # Lateness keeps an overload going
 
-Status: replaced by [Admission by debt](admission-by-debt.md).
+Status: in force.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # No queue while most requests are refused
 
-Status: replaced by [Admission by debt](admission-by-debt.md).
+Status: in force.
 
 ## The problem
 

@@ -163,11 +163,6 @@ public final class GroupEngine {
     }
   }
 
-  /** See {@link Outbox#owedSteps}. */
-  public int owedSteps() {
-    return parts == null || stopped ? 0 : parts.outbox.owedSteps();
-  }
-
   /** See {@link Outbox#behindNanos}. */
   public long behindNanos() {
     return parts == null || stopped ? 0 : parts.outbox.behindNanos();

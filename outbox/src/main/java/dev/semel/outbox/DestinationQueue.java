@@ -521,12 +521,6 @@ public final class DestinationQueue {
     return oldest == null ? 0 : nowNanos - oldest.answeredNanos();
   }
 
-  /** See {@link Outbox#owedSteps}. */
-  int owedSteps(long nowNanos) {
-    boolean callsWait = behindNanos(false, nowNanos) > 0 || !acknowledgements.hasRoom();
-    return (callsWait ? dispatcher.unsent() : 0) + acknowledgements.waiting();
-  }
-
   /** Whether it has work even if no effect is open. Rows of the index may outlive their effects. */
   private boolean isUnfinished() {
     return unfinished || scheduler.failedEffects() > 0;

@@ -324,16 +324,6 @@ public final class Outbox {
     return nanos;
   }
 
-  /** How many calls and outcomes wait, while {@link #behindNanos} is above 0. */
-  public int owedSteps() {
-    long nowNanos = ports.nanos();
-    int steps = 0;
-    for (DestinationQueue queue : busy.list()) {
-      steps += queue.owedSteps(nowNanos);
-    }
-    return steps;
-  }
-
   /** Whether the last turn left outcomes that it could have taken, given the time and the room. */
   public boolean isBehind() {
     return behind;

@@ -231,7 +231,7 @@ public final class Group
 
   @Override
   public void onLead() {
-    demand.onLead(executor.loop().nanoTime());
+    demand.onLead(executor.loop().nanoTime(), cluster.health().offeredToAGroup());
     demand.announceTo(executor.loop());
     place.accept(number);
   }
@@ -256,11 +256,6 @@ public final class Group
           new GroupReply.NotPrimary(
               node == cluster.self.node() ? GroupReply.NotPrimary.UNKNOWN : node));
     }
-  }
-
-  @Override
-  public int owedSteps() {
-    return held == null ? 0 : held.owedSteps();
   }
 
   @Override

@@ -58,7 +58,6 @@ final class GroupCalls implements Sender {
   @Override
   public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
     Relay relay = relayTo(listener, channel.number());
-    executor.loop().countCalls(1);
     passToSender(call, sender -> sender.send(channel, call, relay));
   }
 
@@ -66,7 +65,6 @@ final class GroupCalls implements Sender {
   public void sendRun(
       DestinationChannel channel, EffectCall first, CallRun run, CallListener listener) {
     Relay relay = relayTo(listener, channel.number());
-    executor.loop().countCalls(run.size());
     passToSender(first, sender -> sender.sendRun(channel, first, run, relay));
   }
 

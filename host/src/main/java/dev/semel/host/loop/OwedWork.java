@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * turn's seals, in slices between which the loop answers what has committed.
  */
 final class OwedWork {
-  /** At a tick every 10 ms, the cost of a step looks back a second. */
-  private static final double FADING = 0.99;
-
   private final LongSupplier nanoTime;
   private final ArrayDeque<Resident> callers = new ArrayDeque<>();
   private final ArrayDeque<Resident> withOutcomes = new ArrayDeque<>();
@@ -27,10 +24,6 @@ final class OwedWork {
 
   /** The group whose outcomes are running. Between two slices, one of its handlers has stuck. */
   private @Nullable Resident running;
-
-  // The time that owed work has lately taken, and the calls that were made in it.
-  private double recentNanos;
-  private double recentCalls;
 
   OwedWork(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -66,20 +59,8 @@ final class OwedWork {
   }
 
   void beginTurn(long callNanos, Share outcomes) {
-    recentNanos += this.outcomes.spentNanos();
     this.callNanos = callNanos;
     this.outcomes = outcomes;
-  }
-
-  void onCalls(int count) {
-    recentCalls += count;
-  }
-
-  /** The recent cost of a call or of an outcome. Each tick asks once, which makes the past fade. */
-  double takeStepNanos() {
-    recentNanos *= FADING;
-    recentCalls *= FADING;
-    return recentNanos / Math.max(1, 2 * recentCalls);
   }
 
   /** Whether some work waits for which this turn still has time. */
@@ -107,7 +88,6 @@ final class OwedWork {
     }
     calling = null;
     callNanos -= nowNanos - startNanos;
-    recentNanos += nowNanos - startNanos;
 
     long calledNanos = nowNanos;
     long endNanos =

@@ -51,11 +51,6 @@ final class Resident {
     /** How long the group's calls and outcomes have waited for the loop. */
     long behindNanos();
 
-    /** How many of them wait. It is asked only while they are behind. */
-    default int owedSteps() {
-      return 0;
-    }
-
     /** Called after each of the group's tasks, to ask for the seal that it may have made due. */
     void afterTask();
 
@@ -127,10 +122,6 @@ final class Resident {
   /** As of the last tick. */
   long behindNanos() {
     return behindNanos;
-  }
-
-  int owedSteps() {
-    return behindNanos == 0 ? 0 : work.owedSteps();
   }
 
   /** Notes that a batch is open, and returns whether it has only now become urgent. */

@@ -15,7 +15,6 @@ final class Residents {
   private final TreeMap<Long, Set<Resident>> asleep = new TreeMap<>();
 
   private long behindNanos;
-  private int owedSteps;
 
   void add(Resident resident) {
     awake.add(resident);
@@ -45,12 +44,10 @@ final class Residents {
     wakeThrough(nowNanos);
     long dueNanos = Long.MAX_VALUE;
     behindNanos = 0;
-    owedSteps = 0;
     for (int i = 0; i < awake.size(); i++) {
       Resident resident = awake.get(i);
       dueNanos = Math.min(dueNanos, resident.tickIfDue(nowNanos));
       behindNanos = Math.max(behindNanos, resident.behindNanos());
-      owedSteps += resident.owedSteps();
       if (resident.isAsleep()) {
         sleepersUntil(resident.tickDueNanos()).add(resident);
       } else if (resident.isSealOverdue(nowNanos)) {
@@ -64,11 +61,6 @@ final class Residents {
   /** The longest {@link Resident#behindNanos}, as of the last tick. */
   long behindNanos() {
     return behindNanos;
-  }
-
-  /** The sum of their {@link Resident#owedSteps}, as of the last tick. */
-  int owedSteps() {
-    return owedSteps;
   }
 
   private void wakeThrough(long nanos) {

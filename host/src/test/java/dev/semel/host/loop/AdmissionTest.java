@@ -85,29 +85,24 @@ class AdmissionTest {
     Admission admission = new Admission(0);
     for (long millis = 0; millis < 500; millis += 10) {
       admission.beforeHandlers(0, MILLISECONDS.toNanos(millis)).onLeftOver(100, 0, 0);
-      admission.afterHandlers(1, MILLISECONDS.toNanos(millis));
+      admission.afterHandlers(0, 1, MILLISECONDS.toNanos(millis));
     }
     assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(500)).refuses()).isTrue();
     assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(5_000)).refuses()).isFalse();
   }
 
   @Test
-  void aGroupThatMovesToAnIdleLoopWithLateWorkIsServedThere() {
-    long behindNanos = MILLISECONDS.toNanos(200);
-    long debtNanos = Admission.debtNanos(5_000, 10_000, behindNanos);
-    TurnBudget first = new Admission(0).beforeHandlers(debtNanos, MILLISECONDS.toNanos(60_010));
-    assertThat(first.requests.leftNanos()).isGreaterThan(50 * 1_000);
-  }
-
-  @Test
-  void aLoopThatBrieflyLosesItsProcessorBorrowsMoreBeforeClientsWait() {
+  void aGroupThatMovesToAnIdleLoopHasCreditThere() {
     Admission admission = new Admission(0);
-    long debtNanos = MILLISECONDS.toNanos(400);
-    assertThat(admission.beforeHandlers(debtNanos, 1).requests.leftNanos()).isOne();
-    admission.afterHandlers(0.5, 1);
-
-    TurnBudget crowded = admission.beforeHandlers(debtNanos, 2);
-    assertThat(crowded.requests.leftNanos()).isGreaterThan(crowded.outcomes.leftNanos());
+    long behindNanos = MILLISECONDS.toNanos(200);
+    long nowNanos = MILLISECONDS.toNanos(60_010);
+    admission.expect(5_000, MILLISECONDS.toNanos(60_000));
+    TurnBudget first = admission.beforeHandlers(behindNanos, nowNanos);
+    first.onRun(1);
+    first.requests.spend(1_000);
+    admission.afterHandlers(behindNanos, 1, nowNanos);
+    assertThat(admission.beforeHandlers(behindNanos, nowNanos).requests.leftNanos())
+        .isGreaterThan(50 * 1_000);
   }
 
   @Test

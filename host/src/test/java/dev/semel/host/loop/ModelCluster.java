@@ -166,13 +166,11 @@ final class ModelCluster {
     private void endRound() {
       long behindNanos = Math.max(ageNanos(calls), ageNanos(outcomes));
       mostBehindNanos = Math.max(mostBehindNanos, behindNanos);
-      double stepNanos = slowness * (CALLS_COST_NANOS + deferredNanos + OUTCOME_COST_NANOS) / 2.0;
-      long debtNanos = Admission.debtNanos(calls.size() + outcomes.size(), stepNanos, behindNanos);
-      long endNanos = nanos + admission.takeCallNanos(debtNanos);
+      long endNanos = nanos + admission.takeCallNanos(behindNanos);
       while (nanos < endNanos && calls.poll() != null) {
         call();
       }
-      TurnBudget budget = admission.beforeHandlers(debtNanos, nanos);
+      TurnBudget budget = admission.beforeHandlers(behindNanos, nanos);
       for (int left = outcomesATurn;
           left > 0 && budget.outcomes.leftNanos() > 0 && outcomes.poll() != null;
           left--) {
@@ -187,7 +185,7 @@ final class ModelCluster {
         runRequests(group, budget);
         group.precedence.after(budget, now);
       }
-      admission.afterHandlers(processorShare, nanos);
+      admission.afterHandlers(behindNanos, processorShare, nanos);
       if (budget.waiting() > 0 || !outcomes.isEmpty() || !calls.isEmpty()) {
         inbox.add(() -> {});
       }

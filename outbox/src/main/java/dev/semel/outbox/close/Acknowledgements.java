@@ -104,12 +104,7 @@ public final class Acknowledgements {
 
   /** Whether few enough answers wait for their handlers that more calls may start. */
   public boolean hasRoom() {
-    return waiting() < mostHandling;
-  }
-
-  /** How many answers to this view's own calls wait for their handlers. */
-  public int waiting() {
-    return handling + slots.answered() - uncalled;
+    return handling + slots.answered() - uncalled < mostHandling;
   }
 
   /** Whether there would be room but for answered slots, which wait only for the loop's time. */

@@ -284,11 +284,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     ports.requestCalls();
   }
 
-  /** How many new effects wait for their calls. */
-  public int unsent() {
-    return slots.unsent() + ready.sendable(Line.NEW) + marking.size();
-  }
-
   /** For how long a new effect has waited only because the loop had no time to call. */
   public long behindNanos(long nowNanos) {
     return cutShort ? Math.min(nowNanos - cutShortNanos, ready.freshNanos(nowNanos)) : 0;
