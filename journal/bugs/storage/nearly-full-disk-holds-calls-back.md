@@ -1,0 +1,13 @@
+# A nearly full disk holds calls back, and those hold expiry back
+
+Status: open.
+
+**Found by.** A model, [tracing the collapse at the peak](../../measurements/speed/where-the-time-goes.md).
+
+**How it showed.** The headline benchmark began with 18.5 GB free, where it needs 22 to 25. From second 82 the nodes refused up to 91,000 attempts a second, while most cores were idle. Calls left 3.5 s late at p99, and 17.7 s in another run.
+The audits were clean. The lab's `--disk-size` repeats it.
+
+**Cause.** A node that is short of disk refuses commands, as it should. It also lets a third party have only as many calls in flight as memory could hold answers for, about 50 a group (`Dispatcher.hasRoomForCall`).
+The calls that wait keep their orders from expiring, and expiry is what would free the disk. That loop was read in the code, and not traced.
+
+**Not tried.** Counting the disk's reserve as room for answers. No test holds this bug yet.
