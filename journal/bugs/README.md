@@ -592,6 +592,7 @@
 | [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
 | [A drill's folders were imported, and could never be released](restore/imported-drill-is-never-released.md) | fixed |
+| [A finding showed a cut answer as if it were whole](restore/finding-shows-a-cut-answer-as-whole.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
 | [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | fixed |
 | [A gap hid an operator's repeat from the findings](restore/gap-hides-a-repeat.md) | fixed |

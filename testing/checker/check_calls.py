@@ -254,11 +254,11 @@ def judge_restores(case: Case, flows: Flows) -> None:
     for finding in record["findings"]:
         tag = finding["path"][3:]
         acts = [each for each in seen.get(tag, []) if each["e"] == "act"]
-        answer = (finding.get("status"), json.loads(finding.get("answer") or "{}").get("n"))
+        status = finding.get("status")
         if (
             acts
             and finding["state"] in ("succeeded", "refused")
-            and answer[0] != 499
+            and status != 499
             and all(each["id"] != finding["id"] for each in seen[tag])
         ):
             need(False, "BR7 no finding is a later history's copy of a call", finding, acts)
@@ -267,8 +267,8 @@ def judge_restores(case: Case, flows: Flows) -> None:
             all(each["id"] != finding["id"] or is_allowed_repeat(case, finding, each) for each in acts)
             if finding["state"] == "withdrawn"
             else finding["state"] not in ("succeeded", "refused")
-            or answer[0] == 499
-            or any(each["status"] == answer[0] and answer[1] in (None, each["n"]) for each in acts),
+            or status == 499
+            or any(each["status"] == status and shows_answer(finding, each) for each in acts),
             "BR7 a restore's findings are true",
             finding,
             acts,
@@ -278,6 +278,18 @@ def judge_restores(case: Case, flows: Flows) -> None:
             "BR7 a finding is closed only if it succeeded or an operator settled it",
             finding,
         )
+
+
+def shows_answer(finding: Json, act: Json) -> bool:
+    """Only a refusal may be cut. It must say so, and be the answer's first 8,193 bytes."""
+    shown = finding.get("answer")
+    whole = json.dumps({"t": act["tag"], "n": act["n"]}).rjust(act["size"])
+    if finding.get("answerTruncated"):
+        return finding["state"] == "refused" and shown == whole[:8193] != whole
+    try:
+        return json.loads(shown or "{}").get("n") in (None, act["n"])
+    except ValueError:
+        return False
 
 
 def is_allowed_repeat(case: Case, withdrawn: Json, act: Json) -> bool:

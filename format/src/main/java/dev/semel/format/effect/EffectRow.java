@@ -174,9 +174,9 @@ public record EffectRow(
             ? new Intent("", "", "/", body, intent.idempotencyKey())
             : new Intent(
                 "", "", intent.path(), body, intent.idempotencyKey(), null, intent.shape());
+    boolean isCut = mostBytes > 0 && (answer.truncated() || reply.length < answer.body().length);
     EffectProgress refusal =
-        new EffectProgress.Answered(
-            new ServiceAnswer(false, answer.status(), reply, mostBytes > 0 && answer.truncated()));
+        new EffectProgress.Answered(new ServiceAnswer(false, answer.status(), reply, isCut));
     return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
   }
 

@@ -68,6 +68,9 @@ final class FindingsFile implements Closeable {
         line.put("state", answer.succeeded() ? "succeeded" : "refused");
         line.put("status", answer.status());
         putBody(line, "answer", answer.body());
+        if (answer.truncated()) {
+          line.put("answerTruncated", true);
+        }
       }
       default -> line.put("state", "open");
     }
