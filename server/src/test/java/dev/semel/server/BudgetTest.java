@@ -52,7 +52,7 @@ class BudgetTest {
 
     assertThat(budget.fit(Limits.DEFAULT).memoryBytes() >> 20).isGreaterThanOrEqualTo(2116);
     assertThat(budget.requestBytes(3) >> 20).isGreaterThanOrEqualTo(529);
-    assertThat(budget.fit(HostSettings.DEFAULTS).spareBytes() * 5 / 4 >> 20)
+    assertThat((budget.fit(HostSettings.DEFAULTS).spareBytes() * 5 / 4) >> 20)
         .isGreaterThanOrEqualTo(1653);
   }
 
