@@ -16,6 +16,7 @@
 | [Checking the new data path and store under faults](checks/checking-the-rewrite.md) | latest |
 | [Checking the promises of level 12 from outside](checks/checking-the-promises-of-level-12.md) | latest |
 | [Checking the second rewrite](checks/checking-the-second-rewrite.md) | latest |
+| [Checking the standby and growth from outside](checks/checking-the-standby.md) | latest |
 | [Checking the tests that changed after `cfa75d3`](checks/checking-changed-tests.md) | latest |
 | [Checking the tests that level 5 changed](checks/checking-the-tests-of-level-5.md) | latest |
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
