@@ -1,4 +1,5 @@
 import { CronTimes } from "./cron-times.js";
+import { Refusal } from "./errors.js";
 import type { Records, Transaction } from "./transaction.js";
 
 /**
@@ -34,9 +35,17 @@ export class Schedule {
     if (missed !== "RUN_ONCE" && missed !== "RUN_ALL") throw new TypeError("missed must be RUN_ONCE or RUN_ALL");
     const now = tx.now();
     const old = tx.get<Series>(this.name);
-    const fresh = new Date(new CronTimes(cron, zone).after(+now));
+    const times = new CronTimes(cron, zone);
+    const fresh = new Date(times.after(+now));
     // A time that is due already keeps its turn, though its timer is late.
     const next = old !== undefined && new Date(old.next) <= now ? new Date(old.next) : fresh;
+    if (old !== undefined && missed === "RUN_ALL" && next <= now) {
+      // The timer counts on from that time, so a change would apply to the past.
+      const isSame = old.cron === cron && old.zone === zone && old.missed === missed;
+      if (!isSame && Math.min(times.after(+next), new CronTimes(old.cron, old.zone).after(+next)) <= +now) {
+        throw Refusal.conflict("this schedule's timer is behind; change it once that has fired");
+      }
+    }
     this.#set(tx, { cron, zone, missed, since: old?.since ?? now.toISOString(), next: next.toISOString() });
     return next;
   }

@@ -58,6 +58,28 @@ test("a series outlives refusals, and ends at once when it is stopped", () => {
   assert.deepEqual([runs, shop.timers()], [["01:00", "02:00"], []]);
 });
 
+test("a change never applies to times that have passed", () => {
+  const renewal = new Application("shop").schedule("renewal", {}, () => {});
+  let series: unknown;
+  const start = (time: string, cron: string) => {
+    const tx = {
+      now: () => new Date(time),
+      get: () => series,
+      put: (_: string, it: unknown) => (series = it),
+      schedule() {},
+    };
+    return renewal
+      .start(tx as unknown as Transaction, cron, "UTC", "RUN_ALL")
+      .toISOString()
+      .slice(11, 16);
+  };
+  start("2027-01-01T00:30Z", "0 * * * *");
+
+  for (const cron of ["* * * * *", "0 0 29 2 *"]) assert.throws(() => start("2027-01-01T05:30Z", cron), /behind/);
+  assert.equal(start("2027-01-01T05:30Z", "0 * * * *"), "01:00");
+  assert.equal(start("2027-01-01T01:00:30Z", "* * * * *"), "01:00");
+});
+
 function orders(): Application {
   const app = new Application("shop");
   const saga = app.saga("order", (tx, refused) => ORDER.enter(tx, `undone [${refused}]`));

@@ -62,14 +62,22 @@ public final class Schedule {
    * Starts the key's series, or changes its later times, and returns the next one.
    *
    * @param cron such as {@code "0 6 * * MON"}
-   * @throws Refusal if the expression is not valid, with the cause
+   * @throws Refusal if the expression is not valid, with the cause; or a conflict, if the change
+   *     would add or drop times that have passed
    */
   public Instant start(Transaction tx, String cron, ZoneId zone, Missed missed) {
     Instant now = tx.now();
     Series old = seriesOf(tx).orElse(null);
     // A time that is due already keeps its turn, though its timer is late.
-    Instant next = new CronTimes(cron, zone).after(now);
-    next = old != null && !old.next.isAfter(now) ? old.next : next;
+    CronTimes times = new CronTimes(cron, zone);
+    Instant next = old != null && !old.next.isAfter(now) ? old.next : times.after(now);
+    if (old != null && missed == Missed.RUN_ALL && !next.isAfter(now)) {
+      // The timer counts on from that time, so a change would apply to the past.
+      Refusal.conflictIf(
+          !(old.cron.equals(cron) && old.zone.equals(zone.getId()) && old.missed == missed)
+              && !(times.after(next).isAfter(now) && timesOf(old).after(next).isAfter(now)),
+          "this schedule's timer is behind; change it once that has fired");
+    }
     set(tx, new Series(cron, zone.getId(), missed, old == null ? now : old.since, next));
     return next;
   }
@@ -90,10 +98,14 @@ public final class Schedule {
     if (it != null) {
       tx.emit(Effect.send(app, tx.key(), name + "/run", it.next));
       Instant from = it.missed == Missed.RUN_ONCE && tx.now().isAfter(it.next) ? tx.now() : it.next;
-      Instant next = new CronTimes(it.cron, ZoneId.of(it.zone)).after(from);
+      Instant next = timesOf(it).after(from);
       set(tx, new Series(it.cron, it.zone, it.missed, it.since, next));
     }
     return true;
+  }
+
+  private static CronTimes timesOf(Series series) {
+    return new CronTimes(series.cron, ZoneId.of(series.zone));
   }
 
   private void set(Transaction tx, Series series) {

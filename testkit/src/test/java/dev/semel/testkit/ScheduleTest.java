@@ -57,6 +57,10 @@ class ScheduleTest implements Application {
           return renewal.start(at(then, tx), "0 * * * *", ZoneOffset.UTC, it.missed);
         });
     registry.command(
+        "change",
+        String.class,
+        (tx, cron) -> renewal.start(tx, cron, ZoneOffset.UTC, Missed.RUN_ALL));
+    registry.command(
         "stop",
         byte[].class,
         (tx, _) -> {
@@ -109,6 +113,20 @@ class ScheduleTest implements Application {
     shop.deliverMessages();
 
     assertThat(runs).hasSize(count).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aChangeNeverAppliesToTimesThatHavePassed() {
+    shop.command("ann", "start", new Start(Missed.RUN_ALL, 5));
+    for (String cron : List.of("\"* * * * *\"", "\"0 0 29 2 *\"")) {
+      assertThatThrownBy(() -> shop.command("ann", "change", cron)).hasMessageContaining("behind");
+    }
+    shop.command("ann", "change", "\"0 * * * *\"");
+    shop.advance(Duration.ofSeconds(1));
+    shop.command("ann", "change", "\"* * * * *\"");
+    shop.deliverMessages();
+
+    assertThat(runs).hasSize(5);
   }
 
   /** A transaction at another time. With none to pass on to, it has no records. */
