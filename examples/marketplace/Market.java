@@ -40,13 +40,9 @@ public final class Market implements Application {
     saga =
         Saga.declare(
             app, "order", (tx, left) -> enter(tx, left.isEmpty() ? "cancelled" : "needs-staff"));
-    authorise =
-        saga.step(
-            "authorise", (tx, it) -> call(tx, "psp", "/voids").once("void"), this::authorised);
+    authorise = saga.step("authorise", (tx, it) -> call(tx, "psp", "/voids"), this::authorised);
     reserve = saga.step("reserve", (tx, it) -> take(itemOf(tx, it), -1), this::reserved);
-    book =
-        saga.step(
-            "book", (tx, it) -> call(tx, "courier", "/cancellations").once("unbook"), this::booked);
+    book = saga.step("book", (tx, it) -> call(tx, "courier", "/cancellations"), this::booked);
     delivery = Signal.declare(app, "delivery", Scan.class, CALLS, this::arrived, this::cancel);
     app.command("place", Basket.class, CALLS, this::place);
     app.command("cancel", byte[].class, CALLS, (tx, ignored) -> cancel(tx));
@@ -125,9 +121,7 @@ public final class Market implements Application {
   private String enter(Transaction tx, String state) {
     if (!state.equals(ORDER.of(tx))) {
       ORDER.enter(tx, state);
-      int number = tx.get("events", Integer.class).orElse(0) + 1;
-      tx.put("events", number);
-      events.emit(tx, call(tx, "bus", "/events/" + state).once("event-" + number));
+      events.emit(tx, call(tx, "bus", "/events/" + state));
     }
     return state;
   }

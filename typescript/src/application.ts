@@ -35,6 +35,7 @@ interface Question {
   eventId?: string;
   /** Of a command. A node of an earlier release does not say. */
   cause?: Cause;
+  origin?: string;
   now?: number;
   records: Record<string, unknown>;
   emitted?: string[];
@@ -177,7 +178,7 @@ export class Application {
     const question = parseJson(line) as Question;
     const { key, eventId, records, emitted = [], now } = question;
     const cause = question.kind === "outcome" ? "outcome" : (question.cause ?? (eventId ? "event" : "client"));
-    const tx = new Run(this.name, key, eventId, cause, records, emitted, now, (kind, name) => {
+    const tx = new Run(this.name, key, eventId, cause, records, emitted, now, question.origin, (kind, name) => {
       if (!this.#handlers.has(`${kind} ${name}`)) throw new Error(this.#lacks(kind, name));
     });
     let ending: string;

@@ -1,7 +1,7 @@
 import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
 import type { Call, Message, Outcome, Records, Transaction } from "./transaction.js";
-import { emit, isSpent, stored, type Waiting } from "./waiting.js";
+import { emit, isSpent, type Stored, stored, type Waiting } from "./waiting.js";
 
 type OutcomeHandler = (tx: Transaction, outcome: Outcome) => unknown;
 
@@ -52,8 +52,8 @@ export class Saga {
 
   /**
    * Declares a step. `undo` gives the effect that undoes a success, from that success. `handler` gets the outcome,
-   * unless the saga is being undone by then. Give an undo's call a `once` name, since any of several runs may emit it.
-   * If the key has emitted that name by its turn, it counts as refused.
+   * unless the saga is being undone by then. An undo counts as refused if it has a `once` name that the key has emitted
+   * by its turn.
    */
   step(name: string, undo: (tx: Transaction, success: Outcome) => Waiting, handler: OutcomeHandler): Step {
     const own = `${this.#name}/${name}`;
@@ -61,9 +61,9 @@ export class Saga {
       const it = this.#progressOf(tx);
       it.open = stillOpen(it);
       if (outcome.state === "succeeded") {
-        const effect = stored({ ...immediate(undo(tx, outcome)), context: name });
-        tx.check({ ...effect, handler: this.#name });
-        tx.put(`${this.#name}/${it.done++}`, effect);
+        const record = stored(tx, { ...immediate(undo(tx, outcome)), context: name });
+        tx.check({ ...record.effect, handler: this.#name });
+        tx.put(`${this.#name}/${it.done++}`, record);
       }
       if (it.isUndoing) return this.#goBack(tx, it);
       this.#save(tx, it);
@@ -111,13 +111,13 @@ export class Saga {
       this.#save(tx, it);
     } else if (it.done > 0) {
       const last = `${this.#name}/${it.done - 1}`;
-      const effect = tx.get<Waiting>(last);
-      if (effect === undefined) throw new Error(`the record ${last} is missing`);
+      const record = tx.get<Stored>(last);
+      if (record === undefined) throw new Error(`the record ${last} is missing`);
       tx.delete(last);
-      if (isSpent(tx, effect)) {
-        this.#goBack(tx, { ...it, done: it.done - 1, refused: [...it.refused, effect.context ?? ""] });
+      if (isSpent(tx, record)) {
+        this.#goBack(tx, { ...it, done: it.done - 1, refused: [...it.refused, record.effect.context ?? ""] });
       } else {
-        emit(tx, effect, this.#name);
+        emit(tx, record, this.#name);
         this.#save(tx, { ...it, open: 1, done: it.done - 1 });
       }
     } else {

@@ -1,6 +1,6 @@
 import { Refusal } from "./errors.js";
 import type { Transaction } from "./transaction.js";
-import { emit, isSpent, stored, type Waiting } from "./waiting.js";
+import { emit, isSpent, type Stored, stored, type Waiting } from "./waiting.js";
 
 /** It exists while an effect is open. Those from `next` to before `end` wait. */
 interface Queue {
@@ -27,14 +27,14 @@ export class Sequence {
    * while the call waits, the call is dropped.
    */
   emit(tx: Transaction, effect: Waiting): void {
-    const record = stored(effect);
+    const record = stored(tx, effect);
     const queue = tx.get<Queue>(this.name);
     if (queue === undefined) {
       tx.put(this.name, { next: 0, end: 0 });
       emit(tx, record, this.name);
     } else {
       if (isSpent(tx, record)) throw Refusal.conflict("this key has emitted that once name already");
-      tx.check({ ...record, handler: this.name });
+      tx.check({ ...record.effect, handler: this.name });
       tx.put(this.name, { next: queue.next, end: queue.end + 1 });
       tx.put(`${this.name}/${queue.end}`, record);
     }
@@ -45,7 +45,7 @@ export class Sequence {
     const { next, end } = tx.get<Queue>(this.name) ?? { next: 0, end: 0 };
     for (let number = next; number < end; number++) {
       const first = `${this.name}/${number}`;
-      const effect = tx.get<Waiting>(first);
+      const effect = tx.get<Stored>(first);
       if (effect === undefined) throw new Error(`the record ${first} is missing`);
       tx.delete(first);
       if (!isSpent(tx, effect)) {

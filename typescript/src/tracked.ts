@@ -109,6 +109,14 @@ export class TrackedRun implements Transaction {
     this.tx.check(effect);
   }
 
+  newOrigin(): string {
+    return this.tx.newOrigin();
+  }
+
+  actFor(origin: string): void {
+    this.tx.actFor(origin);
+  }
+
   now(): Date {
     return this.tx.now();
   }

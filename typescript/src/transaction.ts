@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { parseJson, writeJson, writeRecord } from "./json.js";
 
 /** Such as `"15m"`. */
@@ -101,6 +102,13 @@ export interface Transaction extends Records {
   roughNow(): Date;
   /** Fails this run if the cluster could not send such an effect, and emits nothing. */
   check(effect: Call | Message): void;
+  /**
+   * For a library that stores an effect for a later run to emit. Each call gives another origin, to be stored with one
+   * effect. What follows its last slash is that effect's `once` name, unless it has its own.
+   */
+  newOrigin(): string;
+  /** Says that this run emits an effect that was stored with this origin, so that it is held if it may be a repeat. */
+  actFor(origin: string): void;
 }
 
 const UNIT_MILLIS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
@@ -130,6 +138,8 @@ export class Run implements Transaction {
   readonly #checked: string[] = [];
   readonly #onceNames = new Set<string>();
   readonly #cancelled = new Set<string>();
+  readonly #actsFor: string[] = [];
+  #origins = 0;
   #purges = false;
   #hasEnded = false;
 
@@ -141,6 +151,7 @@ export class Run implements Transaction {
     private readonly stored: Readonly<Record<string, unknown>>,
     private readonly emitted: readonly string[],
     private readonly nowMillis: number | undefined,
+    private readonly origin: string | undefined,
     private readonly requireHandler: (kind: "command" | "outcome", name: string) => void,
   ) {}
 
@@ -238,6 +249,16 @@ export class Run implements Transaction {
     this.#checked.push(...this.#effects.splice(count));
   }
 
+  newOrigin(): string {
+    // A sandbox gives none.
+    return `${this.origin ?? `0/0/~${randomUUID()}`}.${this.#origins++}`;
+  }
+
+  actFor(origin: string): void {
+    this.#use(origin);
+    this.#actsFor.push(origin);
+  }
+
   end(): void {
     this.#hasEnded = true;
   }
@@ -248,6 +269,7 @@ export class Run implements Transaction {
       `{"put":${objectOf(this.#writes)},"delete":${removedIn(this.#writes)},"lifetimes":${objectOf(this.#lifetimes)}` +
       `,"schedule":${objectOf(this.#timers)},"unschedule":${removedIn(this.#timers)}` +
       `,"purge":${this.#purges},"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]` +
+      (this.#actsFor.length === 0 ? "" : `,"actsFor":${JSON.stringify(this.#actsFor)}`) +
       `${this.#checked.length === 0 ? "" : `,"check":[${this.#checked.join()}]`}}`
     );
   }

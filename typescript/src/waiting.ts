@@ -6,8 +6,14 @@ export type Waiting = Omit<Call, "handler" | "name"> | Omit<Message, "handler">;
 
 const MOST_BYTES = 256 << 10;
 
+/** @internal Which run emits it depends on timing, so it has its identity from the one that stores it. */
+export interface Stored {
+  effect: Waiting;
+  origin: string;
+}
+
 /** @internal The effect as a record, for a later run to emit. */
-export function stored(effect: Waiting): Waiting {
+export function stored(tx: Transaction, effect: Waiting): Stored {
   if (["handler", "name"].some((field) => Reflect.get(effect, field) !== undefined)) {
     throw new TypeError("an effect that waits its turn takes no handler or name");
   }
@@ -15,16 +21,18 @@ export function stored(effect: Waiting): Waiting {
   if (Buffer.byteLength(json) > MOST_BYTES) {
     throw new RangeError(`an effect that waits its turn has at most ${MOST_BYTES} bytes`);
   }
-  return parseJson(json) as Waiting;
+  return { effect: parseJson(json) as Waiting, origin: tx.newOrigin() };
 }
 
 /** @internal Whether its key has emitted its `once` name, so that emitting it would fail the run. */
-export function isSpent(tx: Transaction, effect: Waiting): boolean {
+export function isSpent(tx: Transaction, { effect }: Stored): boolean {
   return "once" in effect && effect.once !== undefined && tx.hasEmitted(effect.once);
 }
 
 /** @internal */
-export function emit(tx: Transaction, effect: Waiting, handler: string): void {
-  if ("destination" in effect) tx.call({ ...effect, handler });
+export function emit(tx: Transaction, { effect, origin }: Stored, handler: string): void {
+  tx.actFor(origin);
+  const ownName = origin.slice(origin.lastIndexOf("/") + 1);
+  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName, handler });
   else tx.send({ ...effect, handler });
 }

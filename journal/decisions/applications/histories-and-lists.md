@@ -24,7 +24,7 @@ A history's line is one record with a lifetime. Its name is the time, or the las
 
 **A wrong guess** in the first design was that a list's changes must arrive in order, through a sequence. Messages run exactly once, so counting commutes: a leaving that overtakes its entering is kept as a debt, under a name that no listing sees. That saves an outcome handler and a queue for each change, and it survives a purge, which erases a queue and runs no handler. Both languages' tests deliver the messages in random orders.
 
-The price is that a lost message is never made up for, where a message with the whole state would be at the next change. A message is lost only by an operator's cancelling, beyond 32 hops, or with an incomplete archive.
+The price is that a lost message is never made up for, where a message with the whole state would be at the next change. So a list's message cannot be cancelled, and has no limit of hops; at first it had both. It is lost only with an incomplete archive. Messages with the whole state and a version were rejected, since they need a tombstone that names a purged key, and the last one could still be cancelled.
 
 Entries lie on 64 keys, by the key's hash. A page asks each for a thirty-second of its length plus 8, and ends where the first of them was cut off. Asking each for the whole length would read 64 times what a long listing needs.
 

@@ -6,18 +6,39 @@ Status: in force.
 
 A marketplace's flow took 146 lines, against 78 on Restate, and much of it was bookkeeping with races: counters for parallel steps, a check for cancellation in three handlers, and a webhook that could overtake its booking. After an outage, each of 20 keys' events arrived out of order. A timer that set itself ended for good at its command's first refusal.
 
-All four blocks are records, timers and messages on the public API, in Java and TypeScript. The core has no new case, and an application that declares none pays nothing.
+All four blocks are records, timers and messages on the public API, in Java and TypeScript. The core knows only [a waiting effect's origin](#the-identity-of-a-waiting-effect).
 
 ## Choices
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Who hears a sequence's or a saga's answers | A handler that the declaration requires | An optional one: the library's own handler would have hidden refusals that are otherwise kept for an operator |
-| `once` on an effect that waits | Allowed. A name that is taken by its turn is skipped, and a saga reports that. | Refusing it, as the first version did, since a second `once` fails the handler that emits it. But a waiting call joins whichever chain is open, so its generated key depends on timing, and a restore that loses commands could refund twice. This was found by reading, and no test restores such a key. |
+| `once` on an effect that waits | Allowed. A name that is taken by its turn is skipped, and a saga reports that. | Refusing it, as the first version did, since a second `once` fails the handler that emits it. But a waiting call joins whichever chain is open, so its generated key depends on timing, and a restore that loses commands could refund twice. See [below](#the-identity-of-a-waiting-effect). |
 | When a waiting effect is checked | As it is queued. Workers got `check` for this. | At its turn, when no client is there to be told |
 | A timeout's refusal | It fails the run, so the timer is stuck and shows | Using the timer up leaves a wait that never ends |
 | A schedule's run | A message from the timer's command | In that command, whose refusal would drop the next timer |
 | A run that is on its way at `stop` | It checks the series, and does nothing | It would charge a customer who has left, or bring back a purged key's data |
+
+## The identity of a waiting effect
+
+A restore holds the calls of runs that a lost history may have made too, and that doubt follows a chain of outcomes. A waiting effect leaves its chain through a record, so it lost both the doubt and its key. On real nodes, with default settings, in both languages:
+
+- A timer fired again after `restore --at`, and its call waited behind a new command's. That command's chain was in no doubt, so it sent the call under a new key. The provider acted twice.
+- A saga's undo was stored before the restored time, and sent after it. A new `cancel` sent it again.
+
+**A wrong guess** was that only `stable-names` made this unsafe.
+
+| Option | Verdict |
+|---|---|
+| Require a `once` name | A message can have none, and an undo without one would fail only at its step's success. |
+| A name from a counter | A restore sets it back, so another call gets the name, and its answer. |
+| A name from the call's content, and the first free number | A body may hold a time. Without the body, the search for a free number grows with the queue. |
+| A random name | Disks that are put back from snapshots rely on a rerun's getting the same key. |
+| A name from the run that stores the effect, with that run's doubts | Chosen |
+
+`newOrigin` gives the name and the doubts as one string, and `actFor` hands them to the emitting run. The name is a hash of the chain's root and, in an outcome handler, of the answered effect's key or `once` name. An effect with neither counts by its ID. A doubted origin holds all calls of the emitting run, whatever `stable-names` says, since its twin may have had another name. Any run with a twin that emits a stored effect counts as forked, so that a message's target trusts no key.
+
+It costs each waiting call a `once` name's row, and each run at a worker one hash and about 60 bytes. Neither was timed. The doubt from a restart of every member travels the same way, and has no test of its own.
 
 ## The cron libraries
 

@@ -11,6 +11,9 @@ public final class ReservedNames {
   /** What the keys that hold an application's lists start with. A number follows. */
   public static final String LIST_KEY = "~list/";
 
+  /** The command that changes a list. */
+  public static final String LIST_COMMAND = "~list";
+
   /** How many of those keys there are. Stored entries depend on it, so it never changes. */
   public static final int LIST_KEYS = 64;
 
@@ -20,6 +23,13 @@ public final class ReservedNames {
   public static final int STAMP_RADIX = 36;
 
   private ReservedNames() {}
+
+  /**
+   * Whether a message changes a list. No later one would make up for it, so it is never refused.
+   */
+  public static boolean changesList(String key, String command) {
+    return command.equals(LIST_COMMAND) && key.startsWith(LIST_KEY);
+  }
 
   /** Milliseconds since 1970, as short text that sorts as they do. */
   public static String stamp(long millis) {

@@ -84,8 +84,8 @@ public final class Saga {
    * Declares a step. Call it in {@code register}.
    *
    * @param undo gives the effect that undoes a success, from that success. The effect takes no
-   *     {@code then} or {@code named}. Give a call a {@code once} name, since any of several runs
-   *     may emit it. If the key has emitted that name by its turn, it counts as refused.
+   *     {@code then} or {@code named}. If it has a {@code once} name that the key has emitted by
+   *     its turn, it counts as refused.
    * @param handler gets the outcome, unless the saga is being undone by then
    */
   public Step step(
@@ -165,7 +165,7 @@ public final class Saga {
       if (undo.isSpent(tx)) {
         goBack(tx, new Progress(0, it.done - 1, true, with(it.refused, undo.context())));
       } else {
-        tx.emit(undo.then(name));
+        undo.emit(tx, name);
         save(tx, new Progress(1, it.done - 1, true, it.refused));
       }
     } else {

@@ -51,7 +51,7 @@ public final class Sequence {
     Queue queue = tx.get(name, Queue.class).orElse(null);
     if (queue == null) {
       tx.put(name, new Queue(0, 0));
-      tx.emit(stored.then(name));
+      stored.emit(tx, name);
     } else {
       Refusal.conflictIf(
           stored.isSpent(tx), "this key has emitted " + effect.onceName() + " already");
@@ -66,7 +66,7 @@ public final class Sequence {
       WaitingEffect first = tx.get(name + "/" + number, WaitingEffect.class).orElseThrow();
       tx.delete(name + "/" + number);
       if (!first.isSpent(tx)) {
-        tx.emit(first.then(name));
+        first.emit(tx, name);
         tx.put(name, new Queue(number + 1, queue.end));
         return;
       }

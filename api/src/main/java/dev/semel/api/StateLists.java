@@ -15,7 +15,7 @@ final class StateLists {
   /** A key's own note of its entries, as {@code STATE/SINCE} by the name of each state's record. */
   private static final String OWN = "~lists";
 
-  private static final String CHANGE = "~list";
+  private static final String CHANGE = ReservedNames.LIST_COMMAND;
   private static final String RELIST = "~relist";
   private static final String DEBT = "~/";
 

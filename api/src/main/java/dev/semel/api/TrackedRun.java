@@ -156,6 +156,16 @@ final class TrackedRun implements Transaction, State.Watcher {
   }
 
   @Override
+  public String newOrigin() {
+    return tx.newOrigin();
+  }
+
+  @Override
+  public void actFor(String origin) {
+    tx.actFor(origin);
+  }
+
+  @Override
   public Instant now() {
     return tx.now();
   }

@@ -68,6 +68,23 @@ public interface Transaction extends Records {
   void check(Effect effect);
 
   /**
+   * For a library that stores an effect for a later run to emit, as {@link Sequence} does. Each
+   * call gives another <i>origin</i>, to be stored with one effect. What follows its last slash is
+   * that effect's {@link Effect#once} name, unless it has its own.
+   */
+  default String newOrigin() {
+    throw new UnsupportedOperationException("this class has no newOrigin; test with Sandbox");
+  }
+
+  /**
+   * Says that this run emits an effect that was stored with this {@linkplain #newOrigin origin}. If
+   * a lost history may have made the run that stored it, this run's calls are held.
+   */
+  default void actFor(String origin) {
+    throw new UnsupportedOperationException("this class has no actFor; test with Sandbox");
+  }
+
+  /**
    * Has one of this application's commands run on this key, once, and not before {@code due}. It
    * replaces the key's timer of this name, if there is one. The command's reply goes nowhere.
    *

@@ -6,7 +6,10 @@ import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An effect as a record, for a later run to emit. Nothing that it holds can fail that run. */
+/**
+ * An effect as a record, for a later run to emit. Nothing that it holds can fail that run. Which
+ * run that is depends on timing, so the effect has its identity from the one that stores it.
+ */
 record WaitingEffect(
     String destination,
     String path,
@@ -16,7 +19,8 @@ record WaitingEffect(
     @Nullable Instant deadline,
     @Nullable String method,
     Map<String, String> headers,
-    @Nullable String onceName) {
+    @Nullable String onceName,
+    String origin) {
   private static final int MOST_BYTES = 256 << 10;
   private static final int LONGEST_CONTEXT = 1024;
 
@@ -42,7 +46,8 @@ record WaitingEffect(
         effect.deadline(),
         effect.method(),
         effect.headers(),
-        effect.onceName());
+        effect.onceName(),
+        tx.newOrigin());
   }
 
   /** Whether its key has emitted its {@code once} name, so that emitting it would fail the run. */
@@ -50,18 +55,21 @@ record WaitingEffect(
     return onceName != null && tx.hasEmitted(onceName);
   }
 
-  Effect then(String handler) {
-    return new Effect(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        targetKey,
-        null,
-        deadline,
-        method,
-        headers,
-        onceName);
+  void emit(Transaction tx, String handler) {
+    String ownName = targetKey == null ? origin.substring(origin.lastIndexOf('/') + 1) : null;
+    tx.actFor(origin);
+    tx.emit(
+        new Effect(
+            destination,
+            path,
+            body,
+            handler,
+            context,
+            targetKey,
+            null,
+            deadline,
+            method,
+            headers,
+            onceName == null ? ownName : onceName));
   }
 }

@@ -117,6 +117,7 @@ public final class Decision<R> {
   final ArrayList<Emitted> effects = new ArrayList<>();
   final ArrayList<TimerChange<R>> timers = new ArrayList<>();
   final ArrayList<String> cancelled = new ArrayList<>();
+  final ArrayList<RunOrigin> origins = new ArrayList<>();
   byte[] reply = NO_REPLY;
   boolean purges;
 
@@ -148,6 +149,11 @@ public final class Decision<R> {
     return cancelled;
   }
 
+  /** Those of the stored effects that it emits. */
+  public List<RunOrigin> origins() {
+    return origins;
+  }
+
   /** Whether all that the key had before this run goes. */
   public boolean purges() {
     return purges;
@@ -176,6 +182,7 @@ public final class Decision<R> {
     effects.clear();
     timers.clear();
     cancelled.clear();
+    origins.clear();
     reply = NO_REPLY;
     purges = false;
   }

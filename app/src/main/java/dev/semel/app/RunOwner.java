@@ -56,6 +56,10 @@ public interface RunOwner<R> {
   /** Whether an earlier run has emitted this name. */
   boolean isTaken(String onceName);
 
+  default RunOrigin origin() {
+    throw new UnsupportedOperationException("this run has no origin");
+  }
+
   /** See {@link Worker.Caller}. */
   default Object runAt(Worker worker, Worker.Task task, Transaction transaction) {
     throw new UnsupportedOperationException("only a node can run a worker's handlers");

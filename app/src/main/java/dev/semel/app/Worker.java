@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An application whose handlers run in another process, which holds no state. Only that process
@@ -36,6 +37,7 @@ public interface Worker extends Application {
    * @param emitted some of the once names that the key has emitted. The worker takes every other to
    *     be free.
    * @param nowMillis 0 while the group's clocks disagree
+   * @param origin see {@link RunOrigin}; null for a query
    */
   record Question(
       Task task,
@@ -44,7 +46,8 @@ public interface Worker extends Application {
       List<String> emitted,
       long nowMillis,
       Optional<String> eventId,
-      Cause cause) {}
+      Cause cause,
+      @Nullable String origin) {}
 
   sealed interface Reply {}
 

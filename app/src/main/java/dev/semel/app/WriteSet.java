@@ -67,6 +67,7 @@ public final class WriteSet<R> extends ConfinedRun
   private boolean isReplyCarried;
 
   private int listedNames;
+  private int origins;
 
   /** The handler's own copy of the input, which it may change. */
   private volatile byte @Nullable [] rawInput;
@@ -242,6 +243,20 @@ public final class WriteSet<R> extends ConfinedRun
       spend(OnceRules.BYTES_A_NAME + onceName.length());
     }
     return (effects != null && effects.has(onceName)) || askOwner(() -> owner.isTaken(onceName));
+  }
+
+  @Override
+  public String newOrigin() {
+    HandlerStack.requireRoom();
+    return askOwner(owner::origin).text() + "." + origins++;
+  }
+
+  @Override
+  public void actFor(String origin) {
+    HandlerStack.requireRoom();
+    checkRunning();
+    spend(origin.length());
+    decision.origins.add(RunOrigin.parse(origin));
   }
 
   private byte[] bodyOf(Effect effect) {

@@ -9,6 +9,7 @@ import dev.semel.cli.testing.Bazaar;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.processes.JavaProcess;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.map.StatusJson;
@@ -16,6 +17,7 @@ import dev.semel.server.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,13 +39,14 @@ abstract class BazaarTest extends ProcessTest {
 
   private final Set<String> idempotencyKeys = ConcurrentHashMap.newKeySet();
   private final AtomicInteger attempts = new AtomicInteger();
+  private String settings;
   private HttpServer bus;
   private SemelClient client;
 
   /** The lines of the cluster file that bring the application. */
   String application() throws Exception {
     Jars.of(folder, Bazaar.class);
-    return "applications = ['Bazaar.jar']";
+    return "applications = ['%s/Bazaar.jar']".formatted(folder);
   }
 
   @BeforeEach
@@ -51,23 +54,50 @@ abstract class BazaarTest extends ProcessTest {
     bus = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     bus.createContext("/", this::answer);
     bus.start();
-    cluster.configure(
+    Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
+    settings =
         """
         groups = 4
         loops = 1
-        %s
-        security.directory = 'certs'
+        %1$s
+        security.directory = '%3$s/certs'
+        backup = { url = '%3$s/archive', key = '${file:%3$s/backup.key}' }
         access.support.may = ['show bazaar']
         access.ann.may = ['show *', 'run bazaar/capture']
         [destinations.bus]
         kind = 'idempotency-key'
         provider = 'http-status'
         key-lifetime = '24h'
-        url = 'http://127.0.0.1:%d'
+        url = 'http://127.0.0.1:%2$d'
         """
-            .formatted(application(), bus.getAddress().getPort()),
-        3);
+            .formatted(application(), bus.getAddress().getPort(), folder);
+    cluster.configure(settings, 3);
     Run.on(cluster, "certs").succeeded();
+    startNodes();
+  }
+
+  /** Goes on with other nodes, from the state at an earlier time. Timers stay paused. */
+  void restoreAt(Instant time) throws Exception {
+    operate("backup", "status");
+    client.close();
+    cluster.close();
+    cluster =
+        new LocalCluster(folder.resolve("restored"), Semel.class, JavaProcess.LIGHT_OPTIONS)
+            .configure(settings, 3);
+    for (int node = 1; node <= 3; node++) {
+      String data = "--data=" + cluster.data(node);
+      Run.on(cluster, "restore", "--id=" + node, data, "--take-over", "--at=" + time).succeeded();
+    }
+    startNodes();
+    operate("destinations", "release", "--all");
+  }
+
+  /** Runs a command until it succeeds, as an operator would while primaries move. */
+  void operate(String... arguments) {
+    eventually(() -> Run.on(cluster, arguments).succeeded());
+  }
+
+  private void startNodes() throws Exception {
     cluster.startAll();
     Credentials files = cluster.file().credentials();
     client =

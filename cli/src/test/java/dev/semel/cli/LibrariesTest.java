@@ -1,11 +1,14 @@
 package dev.semel.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.map.StatusJson;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +164,61 @@ class LibrariesTest extends BazaarTest {
           assertThat(key.path("timers").findValuesAsText("name"))
               .containsExactly("~schedule/renewal");
         });
+  }
+
+  @Test
+  void aWaitingCallThatADroppedHistoryMadeIsNotMadeAgainByANewCommandsChain() throws Exception {
+    operate("timers", "pause");
+    run("order", "remind", "").join();
+    run("trip", "book", "").join();
+    eventually(() -> assertThat(timersOf("trip")).hasSize(1));
+    Thread.sleep(500);
+    Instant time = Instant.now();
+    Thread.sleep(500);
+    operate("timers", "resume");
+    List<String> undone = List.of("/hold", "/book", "/unbook", "/release");
+    eventually(
+        () -> assertThat(actions).isEqualTo(Map.of("order", List.of("/reminder"), "trip", undone)));
+    // Each call waits for the archive, so once this one is made, the archive has the others' ends.
+    run("last", "move", "held").join();
+    eventually(() -> assertThat(actions).containsKey("last"));
+
+    restoreAt(time);
+    run("trip", "cancel", "").join();
+    eventually(() -> assertThat(unknown("path")).containsExactly("/unbook"));
+    operate("effects", "resolve", unknown("id").getFirst(), "--succeeded", "--no-body");
+    // The reminder's timer fires again, and now its call must wait behind a new one.
+    operate("destinations", "pause", "bus");
+    run("order", "move", "held").join();
+    operate("timers", "resume");
+    eventually(() -> assertThat(timersOf("order")).isEmpty());
+    operate("destinations", "resume", "bus");
+
+    eventually(
+        () ->
+            assertThat(unknown("path"))
+                .as("with the actions %s", actions)
+                .containsExactlyInAnyOrder("/release", "/reminder"));
+    assertThat(actions.get("trip")).isEqualTo(undone);
+    assertThat(actions.get("order")).containsExactly("/reminder", "/events/1");
+  }
+
+  @Test
+  void aListsMessageIsNeverTooDeep() throws Exception {
+    run("far", "pass", ".".repeat(32)).join();
+    eventually(() -> assertThat(keysIn("held")).containsExactly("far"));
+  }
+
+  private JsonNode timersOf(String key) {
+    return asSupport("key", "show", "bazaar", key).path("timers");
+  }
+
+  private List<String> unknown(String field) {
+    String out = Run.on(cluster, "effects", "list", "--json").succeeded().out();
+    return StatusJson.read(out.getBytes(UTF_8), JsonNode.class).findParents("state").stream()
+        .filter(it -> it.path("state").asText().equals("unknown"))
+        .map(it -> it.path(field).asText())
+        .toList();
   }
 
   private List<String> history(String key) {

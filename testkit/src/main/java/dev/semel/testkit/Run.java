@@ -2,12 +2,14 @@ package dev.semel.testkit;
 
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
+import dev.semel.app.RunOrigin;
 import dev.semel.app.RunOwner;
 import dev.semel.app.WriteSet;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a handler over the sandbox's records. */
@@ -33,6 +35,11 @@ final class Run implements RunOwner<Store.Name> {
     this.destinations = destinations;
     Thread own = Thread.currentThread();
     transaction.confine(() -> own.equals(Thread.currentThread()));
+  }
+
+  @Override
+  public RunOrigin origin() {
+    return new RunOrigin(0, 0, "~" + UUID.randomUUID());
   }
 
   @Override

@@ -59,6 +59,31 @@ public final class Bazaar implements Application {
           tx.schedule("nag", Duration.ZERO, "capture", 0);
           return true;
         });
+    registry.command(
+        "remind",
+        byte[].class,
+        (tx, _) -> {
+          tx.schedule("remind", Duration.ZERO, "announce", "/reminder");
+          return true;
+        });
+    registry.internal(
+        "announce",
+        String.class,
+        Set.of("bus"),
+        (tx, path) -> {
+          events.emit(tx, Effect.call("bus", path, tx.key()));
+          return true;
+        });
+    registry.command(
+        "pass",
+        String.class,
+        (tx, left) -> {
+          if (left.isEmpty()) {
+            return ORDER.enter(tx, "held");
+          }
+          tx.emit(Effect.send("bazaar", tx.key(), "pass", left.substring(1)));
+          return true;
+        });
     declareFlows(registry);
     registry.command(
         "forget",
@@ -96,6 +121,15 @@ public final class Bazaar implements Application {
         Schedule.declare(
             this, registry, "renewal", Set.of(), (tx, _) -> ORDER.expect(tx, "subscribed"));
     registry.command("scan", String.class, scan::give);
+    registry.command(
+        "cancel",
+        byte[].class,
+        Set.of("bus"),
+        (tx, _) -> {
+          scan.cancel(tx);
+          saga.undo(tx);
+          return true;
+        });
     registry.command(
         "book",
         byte[].class,

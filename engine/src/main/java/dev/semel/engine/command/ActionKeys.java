@@ -12,6 +12,7 @@ import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.Lineage;
+import dev.semel.format.effect.OnceName;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +241,35 @@ final class ActionKeys {
                 .int64(secret)
                 .varint(parent.commandId()))
             .with(true, NO_HASHES, Lineage.NO_CALL);
+  }
+
+  /** Tells the run that begins a chain from all others. */
+  static String nameOfRun(Lineage root) {
+    return nameOfRun(root, new ByteWriter());
+  }
+
+  /**
+   * Tells the run of an outcome handler from all others. It goes by the effect's ID, which may
+   * differ in another history, only if the effect has neither a drawn key nor a name for good.
+   */
+  static String nameOfRun(long secret, EffectRow parent, boolean isWithdrawn, String id) {
+    Lineage chain = chainOf(secret, parent);
+    OnceName once = parent.onceName();
+    ByteWriter effect = new ByteWriter();
+    if (once != null && !isWithdrawn) {
+      effect.int8(1).int64(once.high()).int64(once.low());
+    } else if (once == null && chain.call() != Lineage.NO_CALL) {
+      effect.int8(2).int64(chain.call());
+    } else {
+      effect.int8(3).text(id);
+    }
+    return nameOfRun(chain, effect);
+  }
+
+  private static String nameOfRun(Lineage chain, ByteWriter effect) {
+    ByteBuffer hash =
+        Digests.sha256(effect.int64(chain.rootHigh()).int32(chain.rootLow()), NOTHING);
+    return "~" + new UUID(hash.getLong(), hash.getLong());
   }
 
   boolean hasRows() {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param twinMillis see {@link EffectField#TWIN_MILLIS}; or 0
  * @param stableNames whether the operator has declared that both runs use the same paths, targets
  *     and timers' names
+ * @param holdsAll whether no key is trusted to recur, not even that of a once name
  */
 record FollowOns(
     RestoreDoubts doubts,
@@ -38,7 +39,8 @@ record FollowOns(
     @Nullable RowRef ledger,
     @Nullable RowRef usedKeys,
     long twinMillis,
-    boolean stableNames) {
+    boolean stableNames,
+    boolean holdsAll) {
   private static final EffectProgress HELD =
       new EffectProgress.Unknown(
           "what caused it may have come before a restore, and the lost history may have sent it under another ID");
@@ -85,7 +87,7 @@ record FollowOns(
       return plain.withFields(plain.fields().with(EffectField.LINEAGE, keyless)).with(KEY_TAKEN);
     } else if (parent != null && doubts.isCleared(parent)) {
       return doubts.cleared(plain);
-    } else if (!plain.hasRecurringKey()) {
+    } else if (holdsAll || !plain.hasRecurringKey()) {
       return plain.with(HELD);
     } else if (!stableNames) {
       return plain.with(HELD_FOR_ITS_KEY);

@@ -7,6 +7,7 @@ import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Touched;
 import dev.semel.app.Handlers;
+import dev.semel.app.RunOrigin;
 import dev.semel.app.RunOwner;
 import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
@@ -44,6 +45,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandlerRun implements RunOwner<RowRef> {
   record Refused(Refusal refusal, byte[] reply) {}
+
+  /** What has caused a run. */
+  interface Namer {
+    /** Gives {@link RunOrigin#name}, and has the run's twin noted. */
+    String nameOf(HandlerRun run);
+  }
 
   record EmittedCall(DestinationQueue queue, long sequence, EffectRow row) {
     EffectId id() {
@@ -86,6 +93,7 @@ final class HandlerRun implements RunOwner<RowRef> {
   /** See {@link EffectField#RESTART_MILLIS}; or 0. */
   private long restartMillis;
 
+  private @Nullable Namer namer;
   private @Nullable ActionKeys keys;
   private @Nullable FollowOns followOns;
   private @Nullable OnceNames onceNames;
@@ -139,6 +147,7 @@ final class HandlerRun implements RunOwner<RowRef> {
     beganByTimer = false;
     trace = "";
     restartMillis = 0;
+    namer = null;
     keys = null;
     followOns = null;
     onceNames = null;
@@ -151,6 +160,18 @@ final class HandlerRun implements RunOwner<RowRef> {
   /** Has the rows loaded that a run with a twin needs. */
   void mayHaveTwin(@Nullable FollowOns ofTwin) {
     followOns = ofTwin;
+  }
+
+  void isNamedBy(Namer cause) {
+    namer = cause;
+  }
+
+  /** Takes over the doubts about the runs that have stored its effects. */
+  void inheritDoubts(Twins twins) {
+    for (RunOrigin origin : decision.origins()) {
+      followOns = twins.ofStored(followOns, origin.twinMillis());
+      restartMillis = RunOrigin.earlier(restartMillis, origin.restartMillis());
+    }
   }
 
   /** Makes this the run of an effect's outcome handler. */
@@ -221,6 +242,10 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   AppKey appKey() {
     return requireNonNull(appKey);
+  }
+
+  long secret() {
+    return log.secret();
   }
 
   String key() {
@@ -395,6 +420,12 @@ final class HandlerRun implements RunOwner<RowRef> {
     }
     List<String> kept = parent == null ? List.of() : KeptNames.of(parent).recordNames();
     return workers.apply(worker).run(task, own, restarts().visit(), kept);
+  }
+
+  @Override
+  public RunOrigin origin() {
+    String name = requireNonNull(namer).nameOf(this);
+    return new RunOrigin(followOns == null ? 0 : followOns.earliestMillis(), restartMillis, name);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.semel.engine.command;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
-import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
 import dev.semel.app.MessageRules;
 import dev.semel.app.json.MalformedInput;
@@ -110,7 +109,8 @@ final class MessageRuns {
     } else if (!log.hasRoom()) {
       incoming.putBack(message);
       return;
-    } else if (message.cancelled() || message.hops() > HandlerLimits.MESSAGE_HOPS) {
+    } else if (message.cancelled()
+        || MessageRules.isTooDeep(message.hops(), message.target().key(), message.command())) {
       answer(message, message.cancelled() ? CANCELLED : MessageRules.TOO_DEEP);
       return;
     }
@@ -230,6 +230,11 @@ final class MessageRuns {
           @Override
           public void onNeedsRow(RowRef missing, List<RowRef> keep) {
             pending.whenLoaded(missing, keep, () -> runOutcome(message, restarts), null);
+          }
+
+          @Override
+          String id() {
+            return message.row().id().toString();
           }
 
           @Override

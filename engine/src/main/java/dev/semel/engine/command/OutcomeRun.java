@@ -19,12 +19,16 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   private final @Nullable LiveChain chain;
   private final HandlerFailures failures;
   private @Nullable Function<Transaction, Object> handler;
+  private boolean isWithdrawn;
 
   OutcomeRun(EffectRow row, @Nullable LiveChain chain, HandlerFailures failures) {
     this.row = row;
     this.chain = chain;
     this.failures = failures;
   }
+
+  /** That of its call or message. */
+  abstract String id();
 
   /** Schedules another run after a failure. */
   abstract void postpone(String why);
@@ -54,6 +58,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
     }
     HandlerRun run =
         runner.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
+    isWithdrawn = answer.isWithdrawn();
     run.follows(row, chain);
     run.mayHaveTwin(twins.ofOutcome(row));
     runner.run(run, this);
@@ -62,6 +67,11 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   @Override
   public final Object apply(Transaction transaction) {
     return Objects.requireNonNull(handler).apply(transaction);
+  }
+
+  @Override
+  public final String nameOf(HandlerRun run) {
+    return ActionKeys.nameOfRun(run.secret(), row, isWithdrawn, id());
   }
 
   @Override

@@ -169,6 +169,11 @@ final class Outcomes {
     }
 
     @Override
+    String id() {
+      return outbox.queueOf(outcome).effectId(outcome.sequence()).toString();
+    }
+
+    @Override
     public void onNeedsRow(RowRef row, List<RowRef> keep) {
       OpenEffect effect = outbox.effectOf(outcome);
       outbox.onFetching(effect);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * and how to end itself. The {@link Runner} calls exactly one of its {@code on} methods for each
  * run, and only {@link #onDecided} follows a write.
  */
-sealed interface Trigger extends Function<Transaction, Object> {
+sealed interface Trigger extends Function<Transaction, Object>, HandlerRun.Namer {
   /** Runs the handler. It may go on after its run has been left behind, so it changes nothing. */
   @Override
   Object apply(Transaction transaction);
@@ -50,6 +50,11 @@ sealed interface Trigger extends Function<Transaction, Object> {
     @Override
     default String kind() {
       return "query";
+    }
+
+    @Override
+    default String nameOf(HandlerRun run) {
+      throw new UnsupportedOperationException("a query stores no effect");
     }
   }
 
@@ -86,5 +91,10 @@ sealed interface Trigger extends Function<Transaction, Object> {
 
     /** The root of the chain that the run begins. It may still give the run a twin. */
     Lineage rootOf(HandlerRun run);
+
+    @Override
+    default String nameOf(HandlerRun run) {
+      return ActionKeys.nameOfRun(rootOf(run));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.RunOrigin;
 import dev.semel.format.GroupField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.LedgerCall;
@@ -50,7 +51,8 @@ record Twins(
             pending.find(LedgerCall.rowKey(effect)),
             pending.find(UsedKeys.rowKey(ActionKeys.chainOf(log.secret(), effect))),
             RestoreDoubts.twinMillis(effect),
-            limits.stableNames())
+            limits.stableNames(),
+            /* holdsAll= */ false)
         : null;
   }
 
@@ -65,7 +67,38 @@ record Twins(
 
   private FollowOns ofFirstRun(long wallMillis, @Nullable RowRef usedKeys) {
     return new FollowOns(
-        outbox.doubts(), clock, pending, null, null, usedKeys, wallMillis, limits.stableNames());
+        outbox.doubts(),
+        clock,
+        pending,
+        null,
+        null,
+        usedKeys,
+        wallMillis,
+        limits.stableNames(),
+        /* holdsAll= */ false);
+  }
+
+  /**
+   * For a run that emits an effect which another run has stored. If that one has a twin, its twin
+   * may have stored the effect under another name.
+   *
+   * @param own what this run has by itself
+   * @param storedMillis from when the other run may have had a twin, or 0
+   */
+  @Nullable FollowOns ofStored(@Nullable FollowOns own, long storedMillis) {
+    if (storedMillis == 0 || outbox.doubts().all().isEmpty()) {
+      return own;
+    }
+    return new FollowOns(
+        outbox.doubts(),
+        clock,
+        pending,
+        null,
+        own == null ? null : own.ledger(),
+        own == null ? null : own.usedKeys(),
+        RunOrigin.earlier(storedMillis, own == null ? 0 : own.earliestMillis()),
+        /* stableNames= */ false,
+        /* holdsAll= */ true);
   }
 
   /**

@@ -208,8 +208,10 @@ final class WorkerRuns {
         visit.onceNames.isEmpty()
             ? List.of()
             : visit.onceNames.stream().filter(tx::hasEmitted).toList();
+    String origin = task instanceof Worker.OfQuery ? null : tx.newOrigin();
     Worker.Question question =
-        new Worker.Question(task, tx.key(), shown, emitted, nowMillis(), tx.eventId(), tx.cause());
+        new Worker.Question(
+            task, tx.key(), shown, emitted, nowMillis(), tx.eventId(), tx.cause(), origin);
     worker.ask(question, reply -> ports.execute(() -> onReply(visit, question, reply)));
     visit.question = question;
     visit.questions++;

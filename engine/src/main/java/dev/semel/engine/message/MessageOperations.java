@@ -3,6 +3,7 @@ package dev.semel.engine.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.api.ReservedNames;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.RowKey;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows a group's messages to operators, and takes their rulings. A ruling applies only to the
@@ -96,8 +98,10 @@ public final class MessageOperations {
             log.await(
                 Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.NOT_FOUND, why), then));
             return;
-          } else if (change.lacksBody() && page.rows().getFirst().effect().needsAnswer()) {
-            String why = "message " + change.id() + ": " + GroupRequest.ResolveEffect.NEEDS_BODY;
+          }
+          String whyNot = whyNot(change, page.rows().getFirst());
+          if (whyNot != null) {
+            String why = "message " + change.id() + ": " + whyNot;
             log.await(
                 Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.CONFLICT, why), then));
             return;
@@ -115,6 +119,17 @@ public final class MessageOperations {
     while (!reading.isEmpty()) {
       reading.removeLast().accept(ViewFailures.NOT_PRIMARY);
     }
+  }
+
+  private static @Nullable String whyNot(GroupRequest.ChangeMessage change, MessageRow row) {
+    if (change.verb() == GroupRequest.ChangeMessage.Verb.CANCEL
+        && ReservedNames.changesList(row.target().key(), row.effect().intent().path())) {
+      return "it changes a list of keys, which would stay wrong without it; it runs by itself once"
+          + " its application runs and lists any state";
+    }
+    return change.lacksBody() && row.effect().needsAnswer()
+        ? GroupRequest.ResolveEffect.NEEDS_BODY
+        : null;
   }
 
   private void apply(GroupRequest.ChangeMessage change, MessageRow row) {

@@ -33,6 +33,7 @@ public final class RemoteApplication implements Worker {
       @Nullable String context,
       @Nullable String eventId,
       @Nullable String cause,
+      @Nullable String origin,
       @Nullable Long now,
       Map<String, Verbatim> records,
       @Nullable List<String> emitted) {}
@@ -114,6 +115,7 @@ public final class RemoteApplication implements Worker {
         context,
         question.eventId().orElse(null),
         kind.equals("command") ? question.cause().name().toLowerCase(Locale.ROOT) : null,
+        question.origin(),
         now,
         records,
         question.emitted().isEmpty() ? null : question.emitted());

@@ -32,7 +32,8 @@ record WorkerTransact(
     @Nullable List<Emitted> check,
     @Nullable Map<String, Timer> schedule,
     @Nullable List<String> unschedule,
-    @Nullable List<String> cancel) {
+    @Nullable List<String> cancel,
+    @Nullable List<String> actsFor) {
 
   record Timer(
       @Nullable String after, @Nullable OffsetDateTime at, String command, Verbatim input) {}
@@ -116,6 +117,7 @@ record WorkerTransact(
                     timer.input.bytes()));
     orNone(check).forEach(emitted -> tx.check(emitted.effect()));
     orNone(cancel).forEach(tx::cancel);
+    orNone(actsFor).forEach(tx::actFor);
     orNone(effects).forEach(emitted -> tx.emit(emitted.effect()));
   }
 

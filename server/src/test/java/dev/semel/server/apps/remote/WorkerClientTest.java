@@ -191,7 +191,8 @@ class WorkerClientTest {
     CompletableFuture<Worker.Reply> reply = new CompletableFuture<>();
     var task = new Worker.OfCommand("take", ('"' + input + '"').getBytes(UTF_8), false);
     shop.ask(
-        new Worker.Question(task, "tea", Map.of(), List.of(), 0, Optional.empty(), Cause.CLIENT),
+        new Worker.Question(
+            task, "tea", Map.of(), List.of(), 0, Optional.empty(), Cause.CLIENT, null),
         reply::complete);
     return reply.join();
   }
