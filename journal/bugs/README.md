@@ -13,6 +13,7 @@
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
+| [A changed schedule applied to times that had passed](applications/changed-schedule-applies-to-the-past.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
 | [A command that read many records halted its primary](applications/command-holds-all-that-it-reads.md) | fixed |
@@ -51,6 +52,7 @@
 | [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
 | [A refusal that its handler had heard was kept for an operator](applications/handled-refusal-is-kept-after-its-purge.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
+| [A refused message left a list wrong for good](applications/refused-message-leaves-a-list-wrong.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
 | [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | fixed |
@@ -569,6 +571,7 @@
 | [A call is repeated while a dropped call with its `once` name may be running](restore/dropped-names-call-is-repeated-too-soon.md) | fixed |
 | [A call that a lost history had repeated was said never to have acted](restore/lost-repeat-reads-as-never-acted.md) | fixed |
 | [A call that ended inside a gap was in no finding](restore/findings-miss-a-call-that-ended-in-a-gap.md) | fixed |
+| [A call that waited in a sequence or a saga acted twice after a restore](restore/waiting-call-acts-twice-after-a-restore.md) | fixed |
 | [A cancellation that a restore dropped still withdrew a follow-on](restore/dropped-cancellation-still-withdraws-a-follow-on.md) | fixed |
 | [A cancelled call waits for a holder of its key that a restore dropped](restore/cancelled-call-waits-for-a-dropped-holder.md) | fixed |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |

@@ -31,6 +31,7 @@
 | [Trying forks, repeated restores and lagging listings](checks/trying-forks-and-listings.md) | latest |
 | [Trying fresh clocks and held refusals on real nodes](checks/trying-fresh-clocks-and-held-refusals.md) | latest |
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |
+| [Trying rights, lists and the libraries for flows from outside](checks/trying-rights-lists-and-flows.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [Trying the presets, TLS files, webhook routes and clients' first choice](checks/trying-presets-and-edges.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |

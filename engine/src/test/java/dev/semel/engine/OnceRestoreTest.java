@@ -2,10 +2,13 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -211,6 +214,32 @@ class OnceRestoreTest extends OnceFixture {
     assertThat(pay.actions).containsExactly("1");
     assertThat(group.unknownEffects()).isEqualTo(stableNames ? 0 : 1);
     assertThat(heard).hasSize(stableNames ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aCallThatWasStoredInDoubtIsHeldThoughANewCommandEmitsIt(DestinationKind kind) {
+    group.limits = group.limits.withStableNames(true);
+    start(kind);
+    archive().incomplete().run();
+    List<String> origins = new ArrayList<>();
+    status(tx -> origins.add(tx.newOrigin()));
+    resume();
+    status(tx -> origins.add(tx.newOrigin()));
+
+    for (int amount = 0; amount < 2; amount++) {
+      String origin = origins.get(amount);
+      Effect stored = call(amount).once(origin.substring(origin.lastIndexOf('/') + 1));
+      status(
+          tx -> {
+            tx.actFor(origin);
+            tx.emit(stored);
+          });
+    }
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(1);
   }
 
   private void emitADroppedNameAgain(DestinationKind kind) {
