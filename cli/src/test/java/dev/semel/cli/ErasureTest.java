@@ -1,13 +1,10 @@
 package dev.semel.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.semel.backup.store.Vault;
@@ -18,17 +15,14 @@ import dev.semel.processes.LocalCluster;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.map.StatusJson;
 import dev.semel.storage.Folders;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,15 +32,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Searches every byte of the data folders and the archive, knowing none of their formats. */
+/** Searches every byte of the data folders and the archive, knowing only how bytes are packed. */
 class ErasureTest extends ProcessTest {
   private static final Pattern SECRET = Pattern.compile("(ann|bob)-secret-[a-z]{5}");
-  private static final byte[] ZSTD_MAGIC = HexFormat.of().parseHex("28b52ffd");
   private static final String TRANSACT =
       """
       {"put": {"a": "KEY-secret-small", "b": "KEY-secret-large PADDING"},
@@ -61,6 +55,9 @@ class ErasureTest extends ProcessTest {
 
   private static final String CALL = "{\"effects\": [{\"destination\": \"echo\", \"body\": 1}]}";
 
+  private record Searched(ByteBuffer bytes, List<String> secrets) {}
+
+  private final Map<Path, Searched> searched = new HashMap<>();
   private final HttpServer echo =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
@@ -239,21 +236,30 @@ class ErasureTest extends ProcessTest {
     return findingsIn("");
   }
 
-  /** Each secret, after the name of a folder that has it. A store packs packed bodies again. */
+  /** Each secret, after the name of a folder that has it. */
   private Set<String> findingsIn(String subfolder) {
     Set<String> found = new TreeSet<>();
     Map<Path, byte[]> contents = contents();
+    searched.keySet().retainAll(contents.keySet());
     contents.keySet().removeIf(file -> !file.toString().startsWith(subfolder));
     contents.forEach(
         (file, bytes) -> {
           String place =
               file.startsWith("archive") ? "archive" : file.getParent().getFileName() + "";
-          SECRET
-              .matcher(allText(allText(bytes).toString().getBytes(ISO_8859_1)))
-              .results()
-              .forEach(it -> found.add(place + " " + it.group()));
+          secretsIn(file, bytes).forEach(it -> found.add(place + " " + it));
         });
     return found;
+  }
+
+  /** A node's ballast is noise, which takes seconds to search, so no bytes are searched twice. */
+  private List<String> secretsIn(Path file, byte[] bytes) {
+    Searched last = searched.get(file);
+    if (last == null || !last.bytes.equals(ByteBuffer.wrap(bytes))) {
+      var secrets = SECRET.matcher(Unpacked.textOf(bytes)).results().map(MatchResult::group);
+      last = new Searched(ByteBuffer.wrap(bytes), secrets.toList());
+      searched.put(file, last);
+    }
+    return last.secrets;
   }
 
   /** Every file below the test's folder at about one moment, decrypted if it is in the archive. */
@@ -274,40 +280,5 @@ class ErasureTest extends ProcessTest {
       throw new AssertionError("a file went while the others were read", changed);
     }
     return contents;
-  }
-
-  /** The bytes, and whatever unpacks from any offset as a zstd frame with no magic number. */
-  private static StringBuilder allText(byte[] bytes) {
-    StringBuilder text = new StringBuilder(new String(bytes, ISO_8859_1));
-    for (int at = 0; at < bytes.length - 16; at++) {
-      if (mayStartFrame(bytes, at)) {
-        unpack(new ByteArrayInputStream(bytes, at, Math.min(bytes.length - at, 1 << 15)), text);
-      }
-    }
-    return text;
-  }
-
-  /**
-   * Whether a frame's header with no dictionary is there, and then that of a block below 32 KiB.
-   */
-  private static boolean mayStartFrame(byte[] bytes, int at) {
-    int sizeFlag = bytes[at] >> 6 & 3;
-    int block = at + 2 + (sizeFlag == 0 ? 0 : (1 << sizeFlag) - (bytes[at] >> 5 & 1));
-    int size =
-        (bytes[block] & 0xFF) >> 3
-            | (bytes[block + 1] & 0xFF) << 5
-            | (bytes[block + 2] & 0xFF) << 13;
-    return (bytes[at] & 0x1B) == 0 && size > 0 && size < 1 << 15;
-  }
-
-  private static void unpack(InputStream frame, StringBuilder text) {
-    InputStream whole = new SequenceInputStream(new ByteArrayInputStream(ZSTD_MAGIC), frame);
-    try (InputStream plain = new ZstdInputStreamNoFinalizer(whole, RecyclingBufferPool.INSTANCE)) {
-      for (int next = plain.read(), left = 1 << 16; next >= 0 && left-- > 0; next = plain.read()) {
-        text.append((char) next);
-      }
-    } catch (IOException noMore) {
-      // Most offsets start no frame, and a stored block lacks its frame's end.
-    }
   }
 }

@@ -30,8 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The values are random, so that no compression hides them from a search of the files. */
 class StoreErasureTest {
   private static final byte[] SECRET = randomBytes(1, 16_000);
-  private static final Change ERASURE =
-      put(new Erasure(1, new byte[] {2, 1, 'a', 1, 'x', 0}).rowKey(), new byte[0]);
+  private static final byte[] FAMILY = {2, 1, 'a', 1, 'x', 0};
+  private static final byte[] PURGED_KEY = {2, 1, 'a', 1, 'x', 0, 'r'};
+  private static final Change ERASURE = put(new Erasure(1, FAMILY).rowKey(), new byte[0]);
 
   @TempDir Path folder;
   private StoreFolder opened;
@@ -58,6 +59,28 @@ class StoreErasureTest {
 
     assertThat(Erasure.oldestIn(store.rows(0), 1)).isEmpty();
     assertThat(filesHoldTheSecret()).isFalse();
+  }
+
+  @Test
+  void aFileWhoseOtherBlocksTheCallsInFlightShareIsErasedToo() throws Exception {
+    BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
+    writer.add(PURGED_KEY, SECRET);
+    Block purged = writer.seal(1, 64, BlockCompressor.PLAIN);
+    writer.add(key(2), randomBytes(2, 100_000));
+    Block shared = writer.seal(1, 64, BlockCompressor.PLAIN);
+    writer.add(PURGED_KEY, null);
+    List<Block> blocks = List.of(purged, shared, writer.seal(1, 64, BlockCompressor.PLAIN));
+    Change recent = put(Row.transientKey(), shared.bytes());
+    var repeated = List.of(new GroupChanges.Repeat(shared, shared.payloadOffset()));
+    store.write(
+        0, Model.checkpoint(++op), new GroupChanges(List.of(recent, ERASURE), blocks, 0, repeated));
+    store.flush();
+    assertThat(store.groupBytes().get(0)).as("the block is shared").isLessThan(150_000);
+    assertThat(filesHoldTheSecret()).isTrue();
+    erase();
+
+    assertThat(filesHoldTheSecret()).isFalse();
+    assertThat(store.rows(0).get(Row.transientKey()).value()).isEqualTo(shared.bytes());
   }
 
   @ParameterizedTest
