@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -468,6 +469,37 @@ class OrphansTest {
         .filter(row -> RowKey.isPage(row.key()))
         .map(row -> new EffectPage(row).row(0))
         .toList();
+  }
+
+  /** A store may erase as soon as it has the request, and would keep that block for good. */
+  @Test
+  void anothersOpenCallKeepsNoPurgedAnswerInTheCheckpointThatAsksForItsErasure() {
+    byte[] secret = new byte[4000];
+    new Random(1).nextBytes(secret);
+    group.newView();
+    for (int closed = 0; closed < 5; closed++) {
+      lone.app.run(tx -> tx.emit(Effect.call("pay", "/closes", 1)));
+      group.runSeconds(1);
+    }
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    var _ = group.submit(lone.app.command("cat", _ -> secret));
+    lone.app.run(tx -> tx.emit(Effect.call("pay", "/stays", 1)));
+    for (int purge = 0; purge < 2; purge++) {
+      var _ =
+          group.submit(
+              lone.app.command(
+                  "cat",
+                  tx -> {
+                    tx.purge();
+                    return 0;
+                  }));
+      group.runSeconds(10);
+    }
+    group.checkpoint();
+
+    assertThat(Erasure.oldestIn(group.rows, 1)).isNotEmpty();
+    assertThat(group.report("pay").open()).isOne();
+    assertThat(group.rows.rows.values()).allMatch(row -> row.value().length < secret.length);
   }
 
   @Test

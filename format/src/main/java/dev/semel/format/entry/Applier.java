@@ -226,6 +226,9 @@ public final class Applier {
   }
 
   private byte @Nullable [] recentEffects(PackedEffects effects, List<Repeat> repeated) {
+    if (permanent.hasErasure()) {
+      return null; // The tails and their blocks may hold what is to be erased.
+    }
     Int2ObjectMap<ServiceAnswer> answers = new Int2ObjectOpenHashMap<>();
     metadata.destinations.forEach(destination -> destination.addAnswersBesideTails(answers));
     if (!answers.isEmpty() && !hasNewerForms()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.rows.Change;
+import dev.semel.rows.Erasure;
 import dev.semel.rows.Row;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ final class PermanentChanges {
   private final Set<RowKey> ofSmallTables = new HashSet<>();
 
   private long heapBytes;
+  private boolean hasErasure;
 
   /** A null value deletes the row. */
   void put(byte[] key, byte @Nullable [] value) {
@@ -52,6 +54,12 @@ final class PermanentChanges {
     if (SystemTable.isLoadedWhole(key)) {
       ofSmallTables.add(rowKey);
     }
+    hasErasure |= Erasure.isRowKey(key);
+  }
+
+  /** Whether the entries ask for an {@link Erasure}. */
+  boolean hasErasure() {
+    return hasErasure;
   }
 
   @Nullable Change find(byte[] key) {
