@@ -773,6 +773,7 @@
 | [An idle key's hold stops its group's expiry on a full disk](storage/idle-held-key-stops-expiry-on-a-full-disk.md) | fixed |
 | [An order that the last release took in an outage may read as placed again](storage/old-order-in-a-wide-bucket.md) | fixed |
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
+| [Another key's open call could carry a purged value past its erasure](storage/anothers-call-keeps-a-purged-block.md) | fixed |
 | [Block files that were away for a moment left a cluster blank](storage/moved-block-files-leave-a-cluster-blank.md) | fixed |
 | [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
 | [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |

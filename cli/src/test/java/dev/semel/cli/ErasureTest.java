@@ -102,6 +102,7 @@ class ErasureTest extends ProcessTest {
             .formatted(echo.getAddress().getPort(), FreePorts.next()),
         3);
     int backup = cluster.startAll().groups().getFirst().primary() % 3 + 1;
+    noteFilesBeforeAnySecret();
     try (SemelClient client =
         SemelClient.builder(cluster.urls()).deadline(LocalCluster.PATIENCE).build()) {
       for (String key : List.of("ann", "bob")) {
@@ -189,6 +190,7 @@ class ErasureTest extends ProcessTest {
             new LocalCluster(folder.resolve("standby"), Semel.class, JavaProcess.LIGHT_OPTIONS)
                 .configure(settings, 1);
         JavaProcess follower = StandbyTest.startFollower(standby, 1)) {
+      noteFilesBeforeAnySecret();
       for (String key : List.of("ann", "bob")) {
         send(cluster, command("notes", key, "keep", "\"KEY-secret-\""));
       }
@@ -251,7 +253,17 @@ class ErasureTest extends ProcessTest {
     return found;
   }
 
-  /** A node's ballast is noise, which takes seconds to search, so no bytes are searched twice. */
+  /** Each node's ballast is noise, which would take longer to search than all else together. */
+  private void noteFilesBeforeAnySecret() {
+    eventually(
+        () ->
+            contents()
+                .forEach(
+                    (file, bytes) ->
+                        searched.put(file, new Searched(ByteBuffer.wrap(bytes), List.of()))));
+  }
+
+  /** A file is searched again whenever its bytes have changed. */
   private List<String> secretsIn(Path file, byte[] bytes) {
     Searched last = searched.get(file);
     if (last == null || !last.bytes.equals(ByteBuffer.wrap(bytes))) {

@@ -40,7 +40,9 @@ final class Unpacked {
     }
   }
 
-  /** The bytes and what they unpack to. It unpacks twice, since a store packs packed bodies again. */
+  /**
+   * The bytes and what they unpack to. It unpacks twice, since a store packs packed bodies again.
+   */
   static String textOf(byte[] packed) {
     String once = new Unpacked(packed).text.toString();
     return new String(packed, ISO_8859_1) + once + new Unpacked(once.getBytes(ISO_8859_1)).text;
@@ -86,7 +88,9 @@ final class Unpacked {
       byte[] whole = new ByteWriter().varint(length).raw(bytes, at, length).toArray();
       text.append(new String(reader.unpack(whole, 0), ISO_8859_1));
       int tailLength = numberAt(end);
-      if (tailLength > 0 && after(end) + tailLength <= bytes.length && mayStartLz(after(end), tailLength)) {
+      if (tailLength > 0
+          && after(end) + tailLength <= bytes.length
+          && mayStartLz(after(end), tailLength)) {
         text.append(new String(reader.tail(block, after(end), tailLength), ISO_8859_1));
       }
     } catch (ByteReader.Malformed none) {
