@@ -433,6 +433,7 @@
 
 | Page | Status |
 |---|---|
+| [A cold cluster refuses requests while its load climbs](load/cold-start-refuses-requests.md) | open |
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
@@ -561,6 +562,7 @@
 
 | Page | Status |
 |---|---|
+| [A take-over from a standby can borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | accepted |

@@ -21,7 +21,7 @@ The machine had a disk of 32 GiB. The next run there watched its free space:
 | From second 82, when a node first said that it was short | 0.3 to 2.3 GB, and 17% of the run's orders were refused |
 
 A retention of 60 s keeps about 90 s of orders, since a bucket is 16 s wide, the slowest calls hold expiry back, and files go only after a round. So the data is largest just before it levels, at about 4 GB a node.
-A folder in memory had a larger limit. The earlier runs recorded no free space, so it is an inference that they met the same end.
+A folder in memory had a larger limit. The earlier runs recorded no free space. The kind of machine on which most were timed had 80 GB free when it was looked at later, so **a full disk probably does not explain those.** The two causes below may.
 
 **The late calls follow.** A node that is short of disk could not spool an answer, so a third party gets only as many calls at once as memory has room for at their largest: about 50 from each group, where the peak needs 500.
 Orders that were admitted wait for those calls, and their chains hold expiry back, which keeps the disk full.
@@ -51,5 +51,5 @@ Runs with room enough have collapsed too, after a cold start or while the host w
 
 ## What is left
 
-No run has yet held the peak for five minutes on a disk with room, nor at full size on capped disks. By a run at a quarter of the peak, the first needs 22 to 25 GB.
+No run has yet held the peak for five minutes on a disk with room. With its customers preloaded, 24 GB was too little from second 119.
 A cluster whose data only just outgrows its disks refuses far more than the excess. Its reserve could count as room for answers, and let the calls go on.

@@ -71,3 +71,48 @@ The store's writers rose from 28 µs to 59 and the collectors from 8 to 31, whil
 The same state began at 80,000 in two other runs, on a host that withheld 2 to 4 cores during the warm-up. In one it outlasted that by 25 s.
 
 The store's writers took 2.6 cores until expiry began to free the page cache, and 1.8 afterwards. We put that down to pages that the virtual machine had never touched.
+
+## After the rebuild
+
+This is `54e993fb` on the same kind of machine, for 100 s, with a retention of 20 s so that it fitted the disk. It has slots, one runner, the new coder, even checkpoints and a loop for replication, and it admitted by debt, which was taken back afterwards.
+Its host may have been quicker, so take ratios from the runs in turn below.
+
+| | Before | After | Limit |
+|---|---|---|---|
+| The nodes' CPU for an order | 227 µs | 159 µs | 44 µs |
+| Bytes to the disks for an order, without the lab's | 8,170 | 6,935 | 4,000 |
+| A client's wait: typical; slowest 1%; slowest | 19.5; 54.8; 182 ms | 13.0; 23.4; 247 ms | 3.5 ms |
+| From the send to a call's arrival: typical; slowest 1% | 37.7; 101.6 ms | 31.6; 57.6 ms | |
+
+| Cores of one node | Computing | In the kernel | Waiting for a processor | On the disk |
+|---|---|---|---|---|
+| Loops | 1.71 | 0.18 | 0.01 | 0 |
+| The log's threads | 0.04 | 0.07 | 0.01 | 0.27 |
+| The store's | 0.25 | 0.09 | 0.01 | 0.18 |
+
+| Seconds, by their p99 | Median wait | p99 | Slow syncs | Withheld by the host, ms | Nodes' collectors at work, ms |
+|---|---|---|---|---|---|
+| The best half | 12.7 | 18.2 | 0 | 62 | 54 |
+| Up to 90% | 13.4 | 23.0 | 0.8 | 187 | 95 |
+| The last 10% | 13.4 | 41.1 | 3.8 | 49 | 126 |
+
+The five nodes again differ by about 5%. Half of the machine is now idle, and the tail follows slow syncs of the shared disk, and collections. One second had a p99 of 82 ms with no slow sync, which was not traced.
+
+### Past the limit, and in trouble
+
+These are single runs with clean audits. The first two are of builds from just before, and the others of `396131d7` on a slower host, where the peak cost 241 µs with its faults.
+
+| Run | Result |
+|---|---|
+| Six bursts of 120,000 a second, for 5 s each | None refused. The longest waits were 61 to 516 ms. |
+| The peak on five disks capped at 125 MB/s and 3,000 operations | For 35 s, a median of 15 ms and a p99 of 21 to 32. A stall of all disks for 500 ms cost 541 ms, and refused nothing. Then the machine, which kept those disks in its memory, ran out of that and stood still for five minutes. |
+| 120,000 a second for 30 s | 102,000 settled, and 15% were refused |
+| At the peak: a kill; the return; a pause; its end | Longest waits of 709, 334, 930 and 264 ms, with none refused. The targets are 600 and 250. |
+| The headline, for five minutes | A usual second's p99 was 21.5 ms until second 119. Then [its disk of 24 GB was full](the-collapse-on-a-disk.md), and 31% of the run was refused. |
+
+### What stands in the way
+
+- **The estimates were too high.** Slots were to save 25 to 40 µs, and [saved 10](../../decisions/effects/straight-path.md). One runner with a reused context [saved allocation and no time](../../decisions/applications/one-runner.md). Both estimates counted objects, and what costs is memory and code that are cold at each visit.
+- **The wait was bought with CPU.** [The loop for replication](../../decisions/load/a-loop-for-replication.md) took 5 ms off the median for 10% of the loops' time, and longer turns give some of each back.
+- **The store's writers take 21 µs,** as before, where 4 are needed.
+- **An order still runs four outcome handlers,** which took 40 µs before the rebuild. Joining them is not built.
