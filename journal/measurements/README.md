@@ -34,6 +34,7 @@
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |
 | [Trying rights, lists and the libraries for flows from outside](checks/trying-rights-lists-and-flows.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
+| [Trying the new path of an order from outside](checks/trying-the-path-of-an-order.md) | latest |
 | [Trying the presets, TLS files, webhook routes and clients' first choice](checks/trying-presets-and-edges.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
