@@ -30,4 +30,4 @@ The mock of `MarketplaceTest` marks only true replays, as the manual requires of
 
 ## Not tried
 
-An incomplete archive, `stable-names`, or disks put back from snapshots, with waiting effects. A waiting message through a restore. Schedules across daylight time or an outage on real nodes, where only the test kit's cases ran. The rights and the saga's cases with a worker. The page in a browser.
+An incomplete archive or `stable-names` with waiting effects on real nodes, where only one test of the engine ran. Disks put back from snapshots. A waiting message through a restore. Schedules across daylight time or an outage on real nodes, where only the test kit's cases ran. The rights and the saga's cases with a worker. The page in a browser.

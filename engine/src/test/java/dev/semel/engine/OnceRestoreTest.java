@@ -221,6 +221,7 @@ class OnceRestoreTest extends OnceFixture {
   void aCallThatWasStoredInDoubtIsHeldThoughANewCommandEmitsIt(DestinationKind kind) {
     group.limits = group.limits.withStableNames(true);
     start(kind);
+    group.startWithPay(kind); // Its keys last, so their age holds no call.
     archive().incomplete().run();
     List<String> origins = new ArrayList<>();
     status(tx -> origins.add(tx.newOrigin()));
