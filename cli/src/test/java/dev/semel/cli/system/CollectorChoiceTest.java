@@ -37,10 +37,10 @@ class CollectorChoiceTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"2g, 1", "64g, 4"})
-  void aNodeTakesHalfOfTheMemoryAndAtMostFourGigabytes(
-      String memory, long heapGigabytes, @TempDir Path folder) throws Exception {
-    long bytes = heapGigabytes << 30;
+  @CsvSource({"2g, 1024", "64g, 4608"})
+  void aNodeTakesHalfOfTheMemoryAndAtMostFourAndAHalfGigabytes(
+      String memory, long heapMebibytes, @TempDir Path folder) throws Exception {
+    long bytes = heapMebibytes << 20;
     try (Program shell =
         new Program(folder, Map.of(), "bash", "-c", SHOW_HEAP, Program.CHECKOUT, memory)) {
       assertThat(shell.awaitSuccess())
