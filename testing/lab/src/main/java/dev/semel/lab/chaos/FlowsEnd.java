@@ -28,6 +28,13 @@ record FlowsEnd(Flows flows, boolean wasRestored) implements Scenario {
           () -> settle(context.operator().client(), map.nodes().getFirst(), list));
     }
     Flows.Verdict verdict = flows.audit();
+    // A restore ends the load, so nothing emits effects any more.
+    for (int group = 0; wasRestored && group < map.groups(); group++) {
+      String list = "/v1/groups/" + group + "/effects?limit=1";
+      ScenarioContext.until(
+          "the flows' last effects close",
+          () -> isEmpty(context.operator().client(), map.nodes().getFirst(), list));
+    }
     for (String way : List.of("delivered", "unpaid", "refunded")) {
       context.claims.atLeast(
           "some were " + way, verdict.counts().getOrDefault(way, 0L), 1, "orders");
@@ -41,6 +48,12 @@ record FlowsEnd(Flows flows, boolean wasRestored) implements Scenario {
                     "no " + kind,
                     found.isEmpty(),
                     found.size() + " " + found.stream().limit(3).toList()));
+  }
+
+  private static boolean isEmpty(OperatorClient operator, NodeEntry node, String list) {
+    HttpResponse page = operator.send(node, "GET", list, new byte[0]).join();
+    return page.status() == 200
+        && StatusJson.read(page.body(), JsonNode.class).path("effects").isEmpty();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.semel.lab.chaos;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.http.HttpResponse;
+import dev.semel.lab.flows.Flows;
 import dev.semel.lab.services.Service;
 import dev.semel.server.map.ClusterMap;
 import java.io.IOException;
@@ -25,6 +26,12 @@ final class UnknownEffects {
   private final ClusterMap map;
   private final Set<String> resolved = new HashSet<>();
   private final Set<String> repeated = new HashSet<>();
+
+  /** The flows' effects that were open in the first listings after the load had ended. */
+  private final Set<String> awaitedOfFlows = new HashSet<>();
+
+  private boolean hasListedSinceTheLoad;
+
   private final Set<String> otherDestinations = new TreeSet<>();
 
   UnknownEffects(ScenarioContext context, ClusterMap map) {
@@ -32,16 +39,27 @@ final class UnknownEffects {
     this.map = map;
   }
 
-  /** Goes on until the load has ended and no effect is open. */
+  /**
+   * Goes on until the load has ended, and no effect is open but those that the flows have emitted
+   * since. The flows are still running, and are audited when they end.
+   */
   void settleAll() throws Exception {
     try {
       ScenarioContext.until(
           "every effect closes",
           () -> {
-            boolean done = context.trial.hasLoadEnded();
+            boolean hasEnded = context.trial.hasLoadEnded();
+            boolean done = hasEnded;
+            boolean isWhole = true;
             for (int group = 0; group < map.groups(); group++) {
-              done &= settle(group);
+              HttpResponse page = send("GET", "/v1/groups/" + group + "/effects?limit=1000").join();
+              JsonNode effects = JSON.readTree(page.body()).path("effects");
+              settle(effects);
+              isWhole &= page.status() == 200 && effects.size() < 1000;
+              done &= hasEnded && areAllNew(effects);
             }
+            hasListedSinceTheLoad |= hasEnded && isWhole;
+            done &= isWhole;
             return done;
           });
     } finally {
@@ -53,10 +71,23 @@ final class UnknownEffects {
     }
   }
 
-  /** Returns whether the group has no open effect. A decision that is refused is made anew. */
-  private boolean settle(int group) throws IOException {
-    HttpResponse page = send("GET", "/v1/groups/" + group + "/effects?limit=1000").join();
-    JsonNode effects = JSON.readTree(page.body()).path("effects");
+  /** Whether the flows have emitted all of these since the first whole listing after the load. */
+  private boolean areAllNew(JsonNode effects) {
+    boolean all = true;
+    for (JsonNode effect : effects) {
+      String id = effect.path("id").asText();
+      if (!hasListedSinceTheLoad) {
+        awaitedOfFlows.add(id);
+      }
+      all &=
+          effect.path("destination").asText().equals(Flows.DESTINATION)
+              && !awaitedOfFlows.contains(id);
+    }
+    return all;
+  }
+
+  /** A decision that is refused is made anew at the next call. */
+  private void settle(JsonNode effects) throws IOException {
     List<CompletableFuture<HttpResponse>> decisions = new ArrayList<>();
     for (JsonNode effect : effects) {
       String id = effect.path("id").asText();
@@ -73,7 +104,6 @@ final class UnknownEffects {
       decisions.add(send("POST", "/v1/effects/" + id + decision + effect.path("repeats").asInt()));
     }
     decisions.forEach(CompletableFuture::join);
-    return page.status() == 200 && effects.isEmpty();
   }
 
   private CompletableFuture<HttpResponse> send(String method, String target) {

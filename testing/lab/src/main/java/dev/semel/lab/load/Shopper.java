@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** One thread of load, with its own customers, client and history. It shares nothing. */
 final class Shopper implements AutoCloseable {
+  /** A cold cluster can take longer than a run's short deadline over its first answer. */
+  private static final long TIME_TO_CONNECT_NANOS = SECONDS.toNanos(15);
+
   /** Requests that are due are sent at the next step. That delay counts in their measured waits. */
   private static final long STEP_MICROS = 250;
 
@@ -74,21 +77,31 @@ final class Shopper implements AutoCloseable {
 
   /** Connects to the primaries, and registers the customers if the workload says so. */
   CompletableFuture<Void> prepare() {
+    CompletableFuture<Void> connected = connect(System.nanoTime() + TIME_TO_CONNECT_NANOS);
+    return workload.preload
+        ? connected.thenCompose(_ -> run(new Preload(client, customers, workload)))
+        : connected;
+  }
+
+  /** One answer shows that the cluster is there. The run itself will show how well it serves. */
+  private CompletableFuture<Void> connect(long untilNanos) {
     CompletableFuture<?>[] probes =
         IntStream.range(0, 8 * workload.groups)
             .mapToObj(i -> client.send(Call.query(RequestSender.APP, "probe-" + i, "customer")))
             .toArray(CompletableFuture<?>[]::new);
-    // One answer shows that the cluster is there. The run itself will show how well it serves.
-    CompletableFuture<Void> connected =
-        CompletableFuture.allOf(probes)
-            .exceptionallyCompose(
-                failure ->
-                    Stream.of(probes).allMatch(CompletableFuture::isCompletedExceptionally)
-                        ? CompletableFuture.failedFuture(failure)
-                        : CompletableFuture.completedFuture(null));
-    return workload.preload
-        ? connected.thenCompose(_ -> run(new Preload(client, customers, workload)))
-        : connected;
+    return CompletableFuture.allOf(probes)
+        .exceptionallyCompose(
+            failure -> {
+              if (!Stream.of(probes).allMatch(CompletableFuture::isCompletedExceptionally)) {
+                return CompletableFuture.completedFuture(null);
+              }
+              System.out.println("No probe was answered: " + failure.getMessage());
+              return System.nanoTime() - untilNanos < 0
+                  ? CompletableFuture.runAsync(
+                          () -> {}, CompletableFuture.delayedExecutor(1, SECONDS))
+                      .thenCompose(_ -> connect(untilNanos))
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   CompletableFuture<Void> offer(long startMicros, LoadControls controls) {
