@@ -125,9 +125,10 @@ public final class ChainApp implements Application {
     for (StackWalker.StackFrame frame : CatchAlls.framesOfTheLoop()) {
       if (CatchAlls.encloses(frame)) {
         history.fail(new Violation("a thread that wakes runs none of its loop's code", frame + ""));
-      } else if (frame.getMethodName().equals("runAgain")) {
-        world.reached(Rare.RUN_LEFT_BEHIND_AFTER_A_FETCH);
       }
+    }
+    if (StuckRuns.isAfterAFetch()) {
+      world.reached(Rare.RUN_LEFT_BEHIND_AFTER_A_FETCH);
     }
   }
 

@@ -29,8 +29,17 @@ public final class StuckRuns {
 
   /** Whether the calling handler runs because its primary is about to end its view. */
   public static boolean isInALastTurn() {
+    return isCalledBy("quiesce");
+  }
+
+  /** Whether the calling handler runs because a row that it waited for has come. */
+  public static boolean isAfterAFetch() {
+    return isCalledBy("runAgain");
+  }
+
+  private static boolean isCalledBy(String method) {
     return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals("quiesce")));
+        .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals(method)));
   }
 
   /** How many runs have stuck. */
