@@ -745,6 +745,7 @@
 | [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
 | [A nearly full disk holds calls back, and those hold expiry back](storage/nearly-full-disk-holds-calls-back.md) | open |
 | [A node halts if its files are deleted under it](storage/deleted-file-halts-its-node.md) | open |
+| [Checkpoints fall behind on a starved host](storage/checkpoints-fall-behind-on-a-starved-host.md) | open |
 | [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
 | [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |

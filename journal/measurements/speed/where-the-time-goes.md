@@ -98,6 +98,15 @@ Its host may have been quicker, so take ratios from the runs in turn below.
 
 The five nodes again differ by about 5%. Half of the machine is now idle, and the tail follows slow syncs of the shared disk, and collections. One second had a p99 of 82 ms with no slow sync, which was not traced.
 
+### In turn with the release
+
+| Build | Runs | Its µs an order | `b3d71c79` | Ratio of medians |
+|---|---|---|---|---|
+| `7d31ec45`, before the longer turns | 40 s | 209, 195, 224 | 218, 200, 215 | 0.97 |
+| `2b5f81d8` | 90 s, preloaded, on a starved host | 201, 186, 211 | 241, 235, 207 | 0.86 |
+
+The aim for this stage was 0.8. No run of the second row held, and [this build's checkpoints fell behind](../../bugs/storage/checkpoints-fall-behind-on-a-starved-host.md).
+
 ### Past the limit, and in trouble
 
 These are single runs with clean audits. The first two are of builds from just before, and the others of `396131d7` on a slower host, where the peak cost 241 µs with its faults.
