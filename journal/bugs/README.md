@@ -562,6 +562,7 @@
 
 | Page | Status |
 |---|---|
+| [A restore can leave a list wrong, or run a saga's undo message again](restore/restores-upset-lists-and-undo-messages.md) | open |
 | [A take-over from a standby can borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
