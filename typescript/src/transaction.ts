@@ -107,7 +107,7 @@ export interface Transaction extends Records {
    * effect. What follows its last slash is that effect's `once` name, unless it has its own.
    */
   newOrigin(): string;
-  /** Says that this run emits an effect that was stored with this origin, so that it is held if it may be a repeat. */
+  /** Says that the next effect was stored with this origin, so that it is held if it may be a repeat. */
   actFor(origin: string): void;
 }
 
@@ -138,7 +138,7 @@ export class Run implements Transaction {
   readonly #checked: string[] = [];
   readonly #onceNames = new Set<string>();
   readonly #cancelled = new Set<string>();
-  readonly #actsFor: string[] = [];
+  #nextOrigin: string | undefined;
   #origins = 0;
   #purges = false;
   #hasEnded = false;
@@ -251,12 +251,12 @@ export class Run implements Transaction {
 
   newOrigin(): string {
     // A sandbox gives none.
-    return `${this.origin ?? `0/0/~${randomUUID()}`}.${this.#origins++}`;
+    return `${this.origin ?? `0/0/0/0/~${randomUUID()}`}.${this.#origins++}`;
   }
 
   actFor(origin: string): void {
     this.#use(origin);
-    this.#actsFor.push(origin);
+    this.#nextOrigin = origin;
   }
 
   end(): void {
@@ -269,7 +269,6 @@ export class Run implements Transaction {
       `{"put":${objectOf(this.#writes)},"delete":${removedIn(this.#writes)},"lifetimes":${objectOf(this.#lifetimes)}` +
       `,"schedule":${objectOf(this.#timers)},"unschedule":${removedIn(this.#timers)}` +
       `,"purge":${this.#purges},"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]` +
-      (this.#actsFor.length === 0 ? "" : `,"actsFor":${JSON.stringify(this.#actsFor)}`) +
       `${this.#checked.length === 0 ? "" : `,"check":[${this.#checked.join()}]`}}`
     );
   }
@@ -278,7 +277,8 @@ export class Run implements Transaction {
     this.#use(effect.context ?? "");
     if (effect.handler !== undefined) this.requireHandler("outcome", effect.handler);
     else if (effect.context !== undefined) throw new TypeError("an effect with a context needs a handler");
-    this.#effects.push(writeJson(effect));
+    this.#effects.push(writeJson({ ...effect, origin: this.#nextOrigin }));
+    this.#nextOrigin = undefined;
   }
 
   #use(name: unknown): void {

@@ -36,9 +36,23 @@ A restore holds the calls of runs that a lost history may have made too, and tha
 | A random name | Disks that are put back from snapshots rely on a rerun's getting the same key. |
 | A name from the run that stores the effect, with that run's doubts | Chosen |
 
-`newOrigin` gives the name and the doubts as one string, and `actFor` hands them to the emitting run. The name is a hash of the chain's root and, in an outcome handler, of the answered effect's key or `once` name. An effect with neither counts by its ID. A doubted origin holds all calls of the emitting run, whatever `stable-names` says, since its twin may have had another name. Any run with a twin that emits a stored effect counts as forked, so that a message's target trusts no key.
+`newOrigin` gives the name and the doubts as one string, and `actFor` hands them to the emitting run. The name is a hash of the chain's root and, in an outcome handler, of the answered effect's key or `once` name. An effect with neither counts by its ID. A doubted origin holds its effect, whatever `stable-names` says, since its twin may have had another name.
 
-It costs each waiting call a `once` name's row, and each run at a worker one hash and about 60 bytes. Neither was timed. The doubt from a restart of every member travels the same way, and has no test of its own.
+That first fix trusted the `once` name to stop a second *emission*. A second model read it and ran these cases, each of which acted twice:
+
+| Case | Why the name did not help |
+|---|---|
+| An undo that is a message, after `restore --at` | A message has no name. |
+| An undo call after an incomplete restore, at a fenced or at-most-once destination | No ledger has the name. |
+| An undo call after `restore --at`, more than a retention later | The dropped name has expired, and a saga can wait for longer. |
+| An undo message after every disk is put back, at a keyed destination | Its target drew keys from the chain of whichever command cancelled. |
+| A retried command that emits into a sequence and has a call of its own, with `stable-names` | Its chain was forked only if the queue was empty, so its follow-ons had other keys. |
+
+So a stored effect is now treated as a timer is, as work that both histories owe. Its origin counts the restores and names the last restart of every member, and any later one puts it in doubt. It begins a chain of its own, from its origin's name, and counts for nothing in the chain that emits it. The doubt holds only that effect, and no longer the other calls of the emitting run.
+
+Refusing messages as undos was weighed, and would have mended two cases of the five. The price of the rule is that `repeat --and-follow-ons` frees one waiting effect at a time. Letting it free the rest is wrong for a saga: a step that no other history made may be followed by an undo that one did make.
+
+It costs each waiting call a `once` name's row, and each run at a worker one hash and about 60 bytes. Neither was timed. `StoredEffectsTest` has the cases.
 
 ## The cron libraries
 

@@ -77,8 +77,8 @@ public interface Transaction extends Records {
   }
 
   /**
-   * Says that this run emits an effect that was stored with this {@linkplain #newOrigin origin}. If
-   * a lost history may have made the run that stored it, this run's calls are held.
+   * Says that the next effect of this run was stored with this {@linkplain #newOrigin origin}. If a
+   * lost history may have stored or emitted it too, the calls that it leads to are held.
    */
   default void actFor(String origin) {
     throw new UnsupportedOperationException("this class has no actFor; test with Sandbox");

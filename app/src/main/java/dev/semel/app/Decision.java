@@ -27,9 +27,18 @@ public final class Decision<R> {
    * @param target null for a call. A message's destination is the target's application, and its
    *     path is the command.
    * @param onceName null unless it is the one emission of a named action
+   * @param origin null unless it has waited in a record
    */
   public record Emitted(
-      String destination, Intent intent, @Nullable AppKey target, @Nullable String onceName) {}
+      String destination,
+      Intent intent,
+      @Nullable AppKey target,
+      @Nullable String onceName,
+      @Nullable RunOrigin origin) {
+    Emitted with(Intent changed) {
+      return new Emitted(destination, changed, target, onceName, origin);
+    }
+  }
 
   /** A record that the handler has read or written. */
   public static final class Touched<R> {
@@ -117,7 +126,6 @@ public final class Decision<R> {
   final ArrayList<Emitted> effects = new ArrayList<>();
   final ArrayList<TimerChange<R>> timers = new ArrayList<>();
   final ArrayList<String> cancelled = new ArrayList<>();
-  final ArrayList<RunOrigin> origins = new ArrayList<>();
   byte[] reply = NO_REPLY;
   boolean purges;
 
@@ -149,11 +157,6 @@ public final class Decision<R> {
     return cancelled;
   }
 
-  /** Those of the stored effects that it emits. */
-  public List<RunOrigin> origins() {
-    return origins;
-  }
-
   /** Whether all that the key had before this run goes. */
   public boolean purges() {
     return purges;
@@ -182,7 +185,6 @@ public final class Decision<R> {
     effects.clear();
     timers.clear();
     cancelled.clear();
-    origins.clear();
     reply = NO_REPLY;
     purges = false;
   }

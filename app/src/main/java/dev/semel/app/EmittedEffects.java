@@ -21,6 +21,7 @@ final class EmittedEffects {
   private final AppKey appKey;
   private final List<Emitted> emitted;
   private final List<String> cancelled;
+  private @Nullable RunOrigin nextOrigin;
 
   EmittedEffects(ConfinedRun run, AppKey appKey, Decision<?> into) {
     this.run = run;
@@ -31,6 +32,10 @@ final class EmittedEffects {
 
   boolean has(String onceName) {
     return emitted.stream().anyMatch(it -> onceName.equals(it.onceName()));
+  }
+
+  void nextIsOf(RunOrigin origin) {
+    nextOrigin = origin;
   }
 
   void add(Effect effect, byte[] json, @Nullable Shape shape, String key) {
@@ -51,7 +56,8 @@ final class EmittedEffects {
             + intent.body().length);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
     run.spend(target == null ? 0 : target.prefix().length);
-    emitted.add(new Emitted(effect.destination(), intent, target, effect.onceName()));
+    emitted.add(new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin));
+    nextOrigin = null;
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
@@ -65,13 +71,7 @@ final class EmittedEffects {
     for (int i = 0; i < emitted.size(); i++) {
       Intent intent = emitted.get(i).intent();
       if (intent.terms() != null && intent.terms().name().equals(name)) {
-        emitted.set(
-            i,
-            new Emitted(
-                emitted.get(i).destination(),
-                intent.with(new Terms(name, Terms.LONG_AGO)),
-                null,
-                emitted.get(i).onceName()));
+        emitted.set(i, emitted.get(i).with(intent.with(new Terms(name, Terms.LONG_AGO))));
       }
     }
     if (cancelled.contains(name)) {

@@ -9,10 +9,13 @@ import java.util.regex.Pattern;
  *
  * @param twinMillis from when a history that a restore left behind may have made that run, or 0
  * @param restartMillis the same for one that was lost when every member restarted
+ * @param restores how many restores had left a history behind by then
+ * @param restartOp that of the last restart of every member by then, or 0
  * @param name tells the run from all others of its key
  */
-public record RunOrigin(long twinMillis, long restartMillis, String name) {
-  private static final Pattern TEXT = Pattern.compile("(\\d{1,18})/(\\d{1,18})/([^/]+)");
+public record RunOrigin(
+    long twinMillis, long restartMillis, long restores, long restartOp, String name) {
+  private static final Pattern TEXT = Pattern.compile("(\\d{1,18})/".repeat(4) + "([^/]+)");
 
   static RunOrigin parse(String text) {
     Matcher parts = TEXT.matcher(text);
@@ -20,7 +23,11 @@ public record RunOrigin(long twinMillis, long restartMillis, String name) {
       throw new IllegalArgumentException("an origin must be as newOrigin gave it");
     }
     return new RunOrigin(
-        Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), parts.group(3));
+        Long.parseLong(parts.group(1)),
+        Long.parseLong(parts.group(2)),
+        Long.parseLong(parts.group(3)),
+        Long.parseLong(parts.group(4)),
+        parts.group(5));
   }
 
   /** The earlier of two times, for each of which 0 means never. */
@@ -29,6 +36,6 @@ public record RunOrigin(long twinMillis, long restartMillis, String name) {
   }
 
   public String text() {
-    return twinMillis + "/" + restartMillis + "/" + name;
+    return twinMillis + "/" + restartMillis + "/" + restores + "/" + restartOp + "/" + name;
   }
 }

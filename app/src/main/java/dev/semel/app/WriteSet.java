@@ -256,7 +256,7 @@ public final class WriteSet<R> extends ConfinedRun
     HandlerStack.requireRoom();
     checkRunning();
     spend(origin.length());
-    decision.origins.add(RunOrigin.parse(origin));
+    effects().nextIsOf(RunOrigin.parse(origin));
   }
 
   private byte[] bodyOf(Effect effect) {

@@ -29,6 +29,8 @@ final class TestRestore {
   private Cut.Parting parting;
   private MessageCut messages = new MessageCut(List.of());
 
+  private Duration retention = Duration.ofDays(1);
+
   TestRestore(TestGroup group, List<Entry> source) {
     this.group = group;
     this.source = List.copyOf(source);
@@ -77,6 +79,11 @@ final class TestRestore {
     return this;
   }
 
+  TestRestore retaining(Duration idempotencyRetention) {
+    retention = idempotencyRetention;
+    return this;
+  }
+
   TestRestore among(MessageCut others) {
     messages = others;
     return this;
@@ -113,7 +120,7 @@ final class TestRestore {
                 group.wallMillis,
                 drill,
                 Attachment.NONE,
-                Duration.ofDays(1),
+                retention,
                 List.of(),
                 messages),
             rows,

@@ -76,6 +76,7 @@ abstract class ThreeGroups {
               });
           registry.query(
               "get", (records, query) -> records.get(query.get("name"), Integer.class).orElse(0));
+          declare(registry);
           commands.forEach(
               (name, handler) -> registry.command(name, Integer.class, Set.of("pay"), handler));
         }
@@ -106,6 +107,9 @@ abstract class ThreeGroups {
     }
     newViews();
   }
+
+  /** Adds a test's own declarations. */
+  void declare(Registry registry) {}
 
   void runWithCheckpoints(int seconds) {
     for (int i = 0; i < 10 * seconds; i++) {

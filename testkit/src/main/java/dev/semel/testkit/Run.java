@@ -39,7 +39,7 @@ final class Run implements RunOwner<Store.Name> {
 
   @Override
   public RunOrigin origin() {
-    return new RunOrigin(0, 0, "~" + UUID.randomUUID());
+    return new RunOrigin(0, 0, 0, 0, "~" + UUID.randomUUID());
   }
 
   @Override

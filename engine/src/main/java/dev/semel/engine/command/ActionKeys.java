@@ -2,6 +2,7 @@ package dev.semel.engine.command;
 
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
+import dev.semel.app.RunOrigin;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
@@ -41,6 +42,7 @@ final class ActionKeys {
   private static final int MESSAGE = 4;
   private static final int TIMER_BY_NAME = 3;
   private static final int TIMER = 5;
+  private static final int STORED_EFFECT = 6;
 
   private static final byte[] NOTHING = new byte[0];
   private static final long[] NO_HASHES = {};
@@ -108,6 +110,9 @@ final class ActionKeys {
     int handlers = 0;
     for (int i = 0; i < effects.size(); i++) {
       Emitted effect = effects.get(i);
+      if (effect.origin() != null) {
+        continue; // In another history it may still wait, so no other key may depend on it.
+      }
       handlers += effect.intent().hasHandler() ? 1 : 0;
       AppKey target = effect.target();
       if (target != null) {
@@ -309,12 +314,27 @@ final class ActionKeys {
    * #commit}.
    */
   void addLineage(int index, Fields.Builder<EffectField> fields) {
+    Emitted effect = effects.get(index);
+    if (effect.origin() != null) {
+      addStoredLineage(effect.origin(), effect.target() != null, fields);
+      return;
+    }
     Count count = countOf[index];
-    boolean hasHandler = effects.get(index).intent().hasHandler();
+    boolean hasHandler = effect.intent().hasHandler();
     long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
     if (count != null || hasHandler) {
       chain.addTo(fields, forked, hasHandler ? earlier : NO_HASHES, call);
     }
+  }
+
+  /**
+   * Which run emits a stored effect depends on timing, so it begins a chain of its own. That counts
+   * as forked in every history, since other handlers may wait beside it in some.
+   */
+  private static void addStoredLineage(
+      RunOrigin origin, boolean isMessage, Fields.Builder<EffectField> fields) {
+    Lineage own = root(Digests.newHead().int8(STORED_EFFECT).text(origin.name()));
+    own.addTo(fields, true, NO_HASHES, isMessage ? Long.MIN_VALUE : Lineage.NO_CALL);
   }
 
   private Count count(long hash) {

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.Decision.Touched;
+import dev.semel.app.RunOrigin;
 import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purges;
@@ -36,7 +37,8 @@ record DecisionWriter(
     Outbox outbox,
     GroupMessages messages,
     Purges purges,
-    TimerWriter timers) {
+    TimerWriter timers,
+    Twins twins) {
   /**
    * Adds the writes and effects to the open entry, and the calls to the run. It may seal that entry
    * first, so nothing that must commit with them may have been added yet.
@@ -74,9 +76,11 @@ record DecisionWriter(
     int[] rowHashes = RowHints.of(decision.records(), continues, pending);
     keys.commit();
     writeTimers(run);
-    FollowOns followOns = run.followOns();
     for (int i = 0; i < decision.effects().size(); i++) {
       Emitted effect = decision.effects().get(i);
+      RunOrigin stored = effect.origin();
+      FollowOns followOns =
+          stored == null ? run.followOns() : twins.ofStored(run.followOns(), stored);
       Fields<EffectField> own = run.fieldsOf(i, kept);
       EffectRow row =
           new EffectRow(

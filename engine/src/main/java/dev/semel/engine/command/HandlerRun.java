@@ -166,14 +166,6 @@ final class HandlerRun implements RunOwner<RowRef> {
     namer = cause;
   }
 
-  /** Takes over the doubts about the runs that have stored its effects. */
-  void inheritDoubts(Twins twins) {
-    for (RunOrigin origin : decision.origins()) {
-      followOns = twins.ofStored(followOns, origin.twinMillis());
-      restartMillis = RunOrigin.earlier(restartMillis, origin.restartMillis());
-    }
-  }
-
   /** Makes this the run of an effect's outcome handler. */
   void follows(EffectRow effect, @Nullable LiveChain chain) {
     transaction().handlesOutcome();
@@ -350,16 +342,25 @@ final class HandlerRun implements RunOwner<RowRef> {
     if (decision.effects().get(index).intent().hasHandler() && names.length > 0) {
       ownFields.add(EffectField.KEPT, names.length).raw(names, 0, names.length);
     }
-    Fields<EffectField> fields = withOrigin(ownFields.build());
+    RunOrigin stored = decision.effects().get(index).origin();
+    Fields<EffectField> fields =
+        withOrigin(ownFields.build(), stored == null ? restartMillis : restartMillisOf(stored));
     return kept.isWholeKey() && !followsUnknownNames()
         ? fields.with(EffectField.MANY_NAMES, 1)
         : fields;
   }
 
+  /** The history that a later restart has lost had the stored effect too, and may have sent it. */
+  private long restartMillisOf(RunOrigin stored) {
+    return RunOrigin.earlier(
+        RunOrigin.earlier(restartMillis, stored.restartMillis()),
+        timers.restart().earliestMillisAfter(stored.restartOp()));
+  }
+
   /** Adds to an effect's fields what began its chain, unless that was a client. */
-  private Fields<EffectField> withOrigin(Fields<EffectField> own) {
+  private Fields<EffectField> withOrigin(Fields<EffectField> own, long lostMillis) {
     Fields<EffectField> fields =
-        restartMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, restartMillis);
+        lostMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, lostMillis);
     fields = trace.isEmpty() ? fields : fields.with(EffectField.TRACE, trace);
     if (purge != null) {
       fields = fields.with(EffectField.AFTER_PURGE, purge.id());
@@ -425,7 +426,12 @@ final class HandlerRun implements RunOwner<RowRef> {
   @Override
   public RunOrigin origin() {
     String name = requireNonNull(namer).nameOf(this);
-    return new RunOrigin(followOns == null ? 0 : followOns.earliestMillis(), restartMillis, name);
+    return new RunOrigin(
+        followOns == null ? 0 : followOns.earliestMillis(),
+        restartMillis,
+        outbox.doubts().all().size(),
+        timers.restart().op(),
+        name);
   }
 
   @Override

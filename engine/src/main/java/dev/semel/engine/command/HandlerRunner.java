@@ -87,8 +87,7 @@ public final class HandlerRunner {
             bars,
             purges,
             timerWriter,
-            twins,
-            new DecisionWriter(log, clock, pending, outbox, messages, purges, timerWriter),
+            new DecisionWriter(log, clock, pending, outbox, messages, purges, timerWriter, twins),
             () -> new HandlerRun(log, pending, outbox, apps, timerWriter, workers));
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionAdmission admission =

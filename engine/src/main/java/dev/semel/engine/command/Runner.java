@@ -39,7 +39,6 @@ final class Runner {
   private final Bars bars;
   private final Purges purges;
   private final TimerWriter timers;
-  private final Twins twins;
   private final DecisionWriter writer;
   private final Supplier<HandlerRun> newContext;
 
@@ -58,7 +57,6 @@ final class Runner {
       Bars bars,
       Purges purges,
       TimerWriter timers,
-      Twins twins,
       DecisionWriter writer,
       Supplier<HandlerRun> newContext) {
     this.log = log;
@@ -69,7 +67,6 @@ final class Runner {
     this.bars = bars;
     this.purges = purges;
     this.timers = timers;
-    this.twins = twins;
     this.writer = writer;
     this.newContext = newContext;
   }
@@ -221,14 +218,8 @@ final class Runner {
     trigger.onDecided(run);
   }
 
-  private void drawKeys(HandlerRun run, Lineage own, @Nullable LiveChain live) {
+  private void drawKeys(HandlerRun run, Lineage chain, @Nullable LiveChain live) {
     Decision<RowRef> decision = run.decision();
-    Lineage chain = own;
-    if (!decision.origins().isEmpty()) {
-      run.inheritDoubts(twins);
-      // Another history may have emitted a stored effect in another chain.
-      chain = run.followOns() == null ? own : own.with(true, own.earlier(), own.call());
-    }
     TimerRoots roots =
         decision.timers().isEmpty() ? TimerRoots.BY_COMMAND : TimerRoots.of(log, clock);
     boolean followsOutcome = run.parent() != null;

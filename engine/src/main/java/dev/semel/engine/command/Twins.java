@@ -79,26 +79,29 @@ record Twins(
   }
 
   /**
-   * For a run that emits an effect which another run has stored. If that one has a twin, its twin
-   * may have stored the effect under another name.
+   * For an effect that has waited in a record. Any run of a history that a later restore left
+   * behind may have emitted it. And if the run that stored it has a twin, that may have stored it
+   * under another name.
    *
-   * @param own what this run has by itself
-   * @param storedMillis from when the other run may have had a twin, or 0
+   * @param own what the emitting run has by itself
    */
-  @Nullable FollowOns ofStored(@Nullable FollowOns own, long storedMillis) {
-    if (storedMillis == 0 || outbox.doubts().all().isEmpty()) {
+  @Nullable FollowOns ofStored(@Nullable FollowOns own, RunOrigin stored) {
+    RestoreDoubts doubts = outbox.doubts();
+    long sharedMillis = stored.restores() < doubts.all().size() ? doubts.partingMillis() : 0;
+    long millis = RunOrigin.earlier(stored.twinMillis(), sharedMillis);
+    if (millis == 0 || doubts.all().isEmpty()) {
       return own;
     }
     return new FollowOns(
-        outbox.doubts(),
+        doubts,
         clock,
         pending,
         null,
         own == null ? null : own.ledger(),
-        own == null ? null : own.usedKeys(),
-        RunOrigin.earlier(storedMillis, own == null ? 0 : own.earliestMillis()),
-        /* stableNames= */ false,
-        /* holdsAll= */ true);
+        null,
+        RunOrigin.earlier(millis, own == null ? 0 : own.earliestMillis()),
+        limits.stableNames(),
+        /* holdsAll= */ stored.twinMillis() != 0);
   }
 
   /**

@@ -59,6 +59,15 @@ public record FullRestart(
         : effect.fields().number(EffectField.RESTART_MILLIS);
   }
 
+  /** The same for what was stored when the last restart had this op. */
+  public long earliestMillisAfter(long knownOp) {
+    if (op <= knownOp) {
+      return 0;
+    }
+    long earlier = before == null ? 0 : before.earliestMillisAfter(knownOp);
+    return Math.max(1, earlier == 0 ? wallMillis : Math.min(wallMillis, earlier));
+  }
+
   /**
    * {@link #earliestMillis} in one byte, for a message's target: 0 if that is, and else 1 plus the
    * number of bits in the seconds by which it precedes this restart. Level 7 reads it as a flag.

@@ -32,8 +32,7 @@ record WorkerTransact(
     @Nullable List<Emitted> check,
     @Nullable Map<String, Timer> schedule,
     @Nullable List<String> unschedule,
-    @Nullable List<String> cancel,
-    @Nullable List<String> actsFor) {
+    @Nullable List<String> cancel) {
 
   record Timer(
       @Nullable String after, @Nullable OffsetDateTime at, String command, Verbatim input) {}
@@ -44,7 +43,8 @@ record WorkerTransact(
       @Nullable ChainedCall call,
       @Nullable Message send,
       @Nullable String handler,
-      @Nullable String context) {
+      @Nullable String context,
+      @Nullable String origin) {
     Emitted {
       require((call == null) != (send == null), "an effect has either a call or a send");
       require(context == null || handler != null, "an effect with a context needs a handler");
@@ -117,8 +117,12 @@ record WorkerTransact(
                     timer.input.bytes()));
     orNone(check).forEach(emitted -> tx.check(emitted.effect()));
     orNone(cancel).forEach(tx::cancel);
-    orNone(actsFor).forEach(tx::actFor);
-    orNone(effects).forEach(emitted -> tx.emit(emitted.effect()));
+    for (Emitted emitted : orNone(effects)) {
+      if (emitted.origin != null) {
+        tx.actFor(emitted.origin);
+      }
+      tx.emit(emitted.effect());
+    }
   }
 
   private void write(Transaction tx, String name, byte[] value) {
