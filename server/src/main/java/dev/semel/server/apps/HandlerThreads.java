@@ -34,7 +34,8 @@ final class HandlerThreads implements AutoCloseable {
       while (true) {
         Thread.sleep(Duration.ofNanos(RunTimer.TICK_NANOS));
         timers.removeIf(RunTimer::ownerHasEnded);
-        timers.forEach(RunTimer::tick);
+        boolean anyHangs = timers.stream().anyMatch(RunTimer::hangs);
+        timers.forEach(it -> it.tick(anyHangs));
       }
     } catch (InterruptedException closed) {
       timers.clear();

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Times one thread's handler runs, and escalates while a run goes on. A run is charged the
  * processor time that it uses, and one tick for each tick that finds it blocked. So it is charged
- * nothing while it waits for a processor or for the store, and one tick at most for a pause of the
- * whole process.
+ * nothing while it waits for a processor, the store or the JVM, and one tick at most for a pause of
+ * the whole process.
  *
  * <p>The lock keeps an interrupt from landing after the run has ended.
  */
@@ -17,6 +17,12 @@ final class RunTimer {
 
   /** The store unpacks rows on a run's thread for up to this long, which is the node's work. */
   private static final long FREE_STORE_NANOS = MILLISECONDS.toNanos(250);
+
+  /**
+   * On starved cores, a thread that loads a class holds up others for seconds. The bound is for an
+   * initialiser that hangs on a thread which nobody times.
+   */
+  private static final long FREE_JVM_NANOS = MILLISECONDS.toNanos(10_000);
 
   private static final long NOT_SEEN = Long.MIN_VALUE;
 
@@ -49,6 +55,7 @@ final class RunTimer {
   private Stage stage = Stage.RUNNING;
   private long usedNanos;
   private long freeNanos;
+  private long freeJvmNanos;
   private long cpuNanos;
 
   RunTimer(Thread owner, ThreadClock clock) {
@@ -60,11 +67,17 @@ final class RunTimer {
     return owner.getState() == Thread.State.TERMINATED;
   }
 
+  /** Whether a run goes on although it was told to stop. */
+  synchronized boolean hangs() {
+    return running != null && stage != Stage.RUNNING;
+  }
+
   synchronized void enter(Listener listener) {
     running = listener;
     stage = Stage.RUNNING;
     usedNanos = 0;
     freeNanos = FREE_STORE_NANOS;
+    freeJvmNanos = FREE_JVM_NANOS;
     cpuNanos = NOT_SEEN;
   }
 
@@ -82,25 +95,31 @@ final class RunTimer {
   /**
    * Charges the run for one tick. The thread is sampled without the lock, since a run that waited
    * for the lock in order to end would look blocked, and a busy loop would be held up.
+   *
+   * @param anyHangs whether any thread's run hangs, which may be in an initialiser that others await
    */
-  void tick() {
+  void tick(boolean anyHangs) {
     Listener sampled;
     synchronized (this) {
       sampled = running;
     }
     if (sampled != null) {
-      charge(sampled, clock.cpuNanos(), clock.isBlocked(), sampled.isInTheStore());
+      boolean blocked = clock.isBlocked();
+      boolean forJvm = blocked && !anyHangs && clock.waitsForTheJvm();
+      charge(sampled, clock.cpuNanos(), blocked, forJvm, sampled.isInTheStore());
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // Each run has a listener of its own.
   private synchronized void charge(
-      Listener sampled, long cpuNow, boolean blocked, boolean inStore) {
+      Listener sampled, long cpuNow, boolean blocked, boolean forJvm, boolean inStore) {
     if (running != sampled) {
       return;
     }
     if (cpuNanos != NOT_SEEN) {
-      long spentNanos = blocked && !inStore ? TICK_NANOS : cpuNow - cpuNanos;
+      freeJvmNanos -= forJvm ? TICK_NANOS : 0;
+      boolean excused = inStore || (forJvm && freeJvmNanos >= 0);
+      long spentNanos = blocked && !excused ? TICK_NANOS : cpuNow - cpuNanos;
       long waivedNanos = inStore ? Math.min(spentNanos, freeNanos) : 0;
       freeNanos -= waivedNanos;
       usedNanos += spentNanos - waivedNanos;

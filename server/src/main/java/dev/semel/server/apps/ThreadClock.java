@@ -7,6 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Shows another thread how one thread spends its time. */
 interface ThreadClock {
@@ -17,6 +18,12 @@ interface ThreadClock {
    * Whether the thread waits for something that it asked for, and not for a processor or a page.
    */
   boolean isBlocked();
+
+  /**
+   * Whether a blocked thread waits for the JVM's own work: for a class that another thread loads or
+   * initialises, or for room in the heap.
+   */
+  boolean waitsForTheJvm();
 
   /** The clock of the calling thread. */
   static ThreadClock ofCurrentThread() {
@@ -43,6 +50,16 @@ interface ThreadClock {
         } catch (IOException noAnswer) {
           return thread.getState() != Thread.State.RUNNABLE || isInNativeCode();
         }
+      }
+
+      @Override
+      public boolean waitsForTheJvm() {
+        return (thread.getState() == Thread.State.RUNNABLE && !isInNativeCode())
+            || Stream.of(thread.getStackTrace())
+                .anyMatch(
+                    it ->
+                        it.getClassName().equals(ClassLoader.class.getName())
+                            && it.getMethodName().equals("loadClass"));
       }
 
       private boolean isInNativeCode() {

@@ -19,11 +19,13 @@ class RunTimerTest implements ThreadClock, RunTimer.Listener {
   private long cpuNanos;
   private boolean blocked;
   private boolean inTheStore;
+  private boolean forTheJvm;
+  private boolean anotherHangs;
 
   @BeforeEach
   void enter() {
     timer.enter(this);
-    timer.tick();
+    timer.tick(false);
   }
 
   @AfterEach
@@ -65,6 +67,26 @@ class RunTimerTest implements ThreadClock, RunTimer.Listener {
   }
 
   @Test
+  void aRunMayWaitTenSecondsLongerForTheJvm() {
+    blocked = true;
+    forTheJvm = true;
+    tick(11 * TICKS_A_SECOND - 1, 0);
+    assertThat(timer.hangs()).isFalse();
+    tick(1, 0);
+    assertThat(stages).containsExactly(TOLD_TO_STOP);
+    assertThat(timer.hangs()).isTrue();
+  }
+
+  @Test
+  void butNotBehindARunThatHangs() {
+    blocked = true;
+    forTheJvm = true;
+    anotherHangs = true;
+    tick(TICKS_A_SECOND, 0);
+    assertThat(stages).containsExactly(TOLD_TO_STOP);
+  }
+
+  @Test
   void aRunThatGetsNoProcessorIsNeverBlamed() {
     tick(3_600 * TICKS_A_SECOND, 0);
     assertThat(stages).isEmpty();
@@ -100,7 +122,7 @@ class RunTimerTest implements ThreadClock, RunTimer.Listener {
   private void tick(int ticks, long cpuNanosEach) {
     for (int i = 0; i < ticks; i++) {
       cpuNanos += cpuNanosEach;
-      timer.tick();
+      timer.tick(anotherHangs);
     }
   }
 
@@ -127,5 +149,10 @@ class RunTimerTest implements ThreadClock, RunTimer.Listener {
   @Override
   public boolean isBlocked() {
     return blocked;
+  }
+
+  @Override
+  public boolean waitsForTheJvm() {
+    return forTheJvm;
   }
 }
