@@ -1,6 +1,7 @@
 package dev.semel.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.semel.host.port.Jit;
 import dev.semel.server.Node;
 import dev.semel.server.NodeOptions;
 import dev.semel.server.Ports;
@@ -51,7 +52,11 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     checkCompiler();
     NodeOptions options = new NodeOptions(config.path(), config.read(), id, data, bind, insecure);
-    Node node = Node.start(options, ports.get(), Rehearsal.forNode(options.file(), data));
+    Jit jit = Rehearsal.forNode(options.file(), data);
+    Node node = Node.start(options, ports.get(), jit);
+    if (jit instanceof Rehearsal rehearsal) {
+      rehearsal.begin();
+    }
     StopHook.beforeExit(node::stop);
     Thread.sleep(Long.MAX_VALUE);
     return 0;

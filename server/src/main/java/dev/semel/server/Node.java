@@ -256,6 +256,10 @@ public final class Node implements AutoCloseable {
     node.addresses.start();
     node.stuckRuns.start();
     node.threads.logStalls();
+    if (!jit.equals(Jit.NONE)) {
+      // A rehearsal runs none of the user's code, so that is loaded beside it.
+      node.engineFactory.applications().preloader().begin();
+    }
     return node;
   }
 

@@ -11,7 +11,7 @@ public interface Jit {
         }
 
         @Override
-        public boolean rehearse() {
+        public boolean hasRehearsed() {
           return true;
         }
       };
@@ -19,9 +19,6 @@ public interface Jit {
   /** The time that the compilers have worked since the process began. */
   long compilingNanos();
 
-  /**
-   * Begins to run a primary's code and a fault's on made-up work, unless this process has begun
-   * that before. Returns whether it has ended.
-   */
-  boolean rehearse();
+  /** Whether the process has run a primary's code and a fault's on made-up work, or never will. */
+  boolean hasRehearsed();
 }

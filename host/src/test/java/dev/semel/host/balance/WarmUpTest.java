@@ -12,24 +12,19 @@ class WarmUpTest implements Jit {
   private long nowNanos = -77;
   private long compiledNanos;
   private double compilingCores;
-  private boolean hasBegunRehearsal;
   private boolean hasEndedRehearsal = true;
   private boolean canLead = true;
   private long[] peers = {10_000, 10_000, 10_000, 10_000};
   private final WarmUp warmUp = new WarmUp(this, nowNanos);
 
   @Test
-  void inAQuietClusterANodeIsWarmAtOnceAndRehearsesOnlyWhenLoadComes() {
+  void inAQuietClusterANodeIsWarmWhileItRehearses() {
+    hasEndedRehearsal = false;
     peers = new long[] {40, 40, 40, 40};
     compilingCores = 3;
     lead(0, 1);
     assertThat(warmUp.isWarm()).isTrue();
     assertThat(warmUp.isCompiling()).isFalse();
-    assertThat(hasBegunRehearsal).isFalse();
-
-    peers[2] = 5_000;
-    lead(0, 1);
-    assertThat(hasBegunRehearsal).isTrue();
   }
 
   @Test
@@ -83,7 +78,6 @@ class WarmUpTest implements Jit {
     canLead = false;
     lead(0, 2_000);
     assertThat(warmUp.isWarm()).isFalse();
-    assertThat(hasBegunRehearsal).isFalse();
     canLead = true;
     lead(0, 200);
     assertThat(warmUp.isWarm()).isTrue();
@@ -111,8 +105,7 @@ class WarmUpTest implements Jit {
   }
 
   @Override
-  public boolean rehearse() {
-    hasBegunRehearsal = true;
+  public boolean hasRehearsed() {
     return hasEndedRehearsal;
   }
 }

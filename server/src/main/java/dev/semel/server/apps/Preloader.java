@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads a jar's classes and builds the codecs of its records in the background. An event loop would
- * otherwise do that at the first request, while all its clients wait. It does nothing on a node
- * whose cluster has never been busy. Thread-safe.
+ * otherwise do that at the first request, while all its clients wait. Thread-safe.
  */
 public final class Preloader {
   private static final Logger LOG = LoggerFactory.getLogger(Preloader.class);
@@ -38,15 +37,8 @@ public final class Preloader {
     startIfDue();
   }
 
-  /**
-   * Notes that the cluster is busy. It does not wait.
-   *
-   * @param hasServed whether the node has run commands, which have loaded what they need
-   */
-  public synchronized void want(boolean hasServed) {
-    if (hasServed) {
-      waiting.clear();
-    }
+  /** Nothing is loaded before this, so that a node's start waits for none of it. */
+  public synchronized void begin() {
     isWanted = true;
     startIfDue();
   }

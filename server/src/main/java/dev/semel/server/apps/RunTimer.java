@@ -96,7 +96,8 @@ final class RunTimer {
    * Charges the run for one tick. The thread is sampled without the lock, since a run that waited
    * for the lock in order to end would look blocked, and a busy loop would be held up.
    *
-   * @param anyHangs whether any thread's run hangs, which may be in an initialiser that others await
+   * @param anyHangs whether any thread's run hangs, which may be in an initialiser that others
+   *     await
    */
   void tick(boolean anyHangs) {
     Listener sampled;

@@ -9,7 +9,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +34,6 @@ public final class Rehearsal implements Jit {
 
   private final ClusterFile real;
   private final Path data;
-  private final AtomicBoolean begun = new AtomicBoolean();
   private volatile boolean ended;
 
   private Rehearsal(ClusterFile real, Path data) {
@@ -58,15 +56,17 @@ public final class Rehearsal implements Jit {
   }
 
   @Override
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-  public boolean rehearse() {
-    if (!begun.getAndSet(true)) {
-      // Every thread that it starts joins this group, and so yields to the real loops.
-      ThreadGroup group = new ThreadGroup("rehearsal");
-      group.setMaxPriority(Thread.MIN_PRIORITY);
-      Thread.ofPlatform().daemon().group(group).name("rehearsal").start(this::run);
-    }
+  public boolean hasRehearsed() {
     return ended;
+  }
+
+  /** The node must hold its data folder. Waiting for load would put both on the coldest code. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  public void begin() {
+    // Every thread that it starts joins this group, and so yields to the real loops.
+    ThreadGroup group = new ThreadGroup("rehearsal");
+    group.setMaxPriority(Thread.MIN_PRIORITY);
+    Thread.ofPlatform().daemon().group(group).name("rehearsal").start(this::run);
   }
 
   private void run() {

@@ -244,13 +244,13 @@ class NodeJarsTest {
   }
 
   @Test
-  void onlyABusyNodeBuildsCodecsAheadAndThenForEachJarBeforeItRuns() throws Exception {
+  void aNodeBuildsCodecsOnceItHasStartedAndThenForEachJarBeforeItRuns() throws Exception {
     Path jar = Jars.of(folder, Lazy.class);
     NodeJars jars = start("['Lazy.jar']");
     loader.preloader().await(Duration.ofMinutes(1));
     assertThat(System.getProperty("lazy.thread")).isNull();
 
-    loader.preloader().want(false);
+    loader.preloader().begin();
     loader.preloader().await(Duration.ofMinutes(1));
     assertThat(System.clearProperty("lazy.thread")).isEqualTo("jar-preloader");
 
