@@ -284,6 +284,37 @@ paths:
                         answer: { type: string }
                         did: { type: array, items: { type: string }, description: Phrases for people. }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/keys/{app}/{key}/tracking:
+    get:
+      operationId: readTracking
+      tags: [Records]
+      summary: Whether a key has a history, and which states its application lists
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
+      parameters:
+        - { name: app, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: A query's answer, whose `result` has `history` and `lists`. An application that tracks nothing gives 404.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/lists/{app}/groups/{group}:
+    get:
+      operationId: readListPart
+      tags: [Records]
+      summary: One group's entries of an application's lists, which a node merges
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
+      parameters:
+        - { name: app, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Group"
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: after, in: query, schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: As a page of a key's records, each named `STATE/SINCE/KEY`.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/lists/{app}/{state}:
     get:
       operationId: listKeys
@@ -298,7 +329,7 @@ paths:
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
       responses:
         "200":
-          description: It lags the keys by one message. Any page may be short, and only the last has no `next`.
+          description: Each group's part is a linearizable read. A state that the application does not list gets 404. Any page may be short, and only the last has no `next`.
           content:
             application/json:
               schema:

@@ -32,7 +32,7 @@ public final class Market implements Application {
   public void register(Registry plain, Settings settings) {
     patience = settings.duration("patience", Duration.ofDays(3));
     Registry app =
-        Tracking.of(this)
+        new Tracking()
             .history(Duration.ofDays(90), key -> !key.startsWith("sku:"))
             .list(ORDER, "shipping", "capture-failed", "needs-staff")
             .on(plain);

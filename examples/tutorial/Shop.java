@@ -24,7 +24,7 @@ public final class Shop implements Application {
   @Override
   public void register(Registry plain, Settings settings) {
     patience = settings.duration("patience", patience);
-    Tracking tracking = Tracking.of(this).history(Duration.ofDays(90));
+    Tracking tracking = new Tracking().history(Duration.ofDays(90));
     Registry registry = tracking.list(ORDER, "held", "refund refused", "delivered late").on(plain);
     Set<String> calls = Set.of("payments", "courier");
     registry.command("place", Basket.class, this::place);

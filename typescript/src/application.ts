@@ -3,7 +3,7 @@ import { messageOf, Refusal } from "./errors.js";
 import { History, type HistoryOptions } from "./history.js";
 import { type Immediate, immediate } from "./immediate.js";
 import { parseJson, writeJson } from "./json.js";
-import { applyChange, type Change, entriesOf, StateLists } from "./lists.js";
+import { StateLists } from "./lists.js";
 import { Saga } from "./saga.js";
 import { Schedule } from "./schedule.js";
 import { Sequence } from "./sequence.js";
@@ -64,6 +64,7 @@ class Failure extends Error {
 export class Application {
   readonly #handlers = new Map<`${Kind} ${string}`, Handler>();
   #history: History | undefined;
+  /** Undefined unless it has a history or a list. */
   #lists: StateLists | undefined;
 
   /** The name is that of its `[remote.NAME]` table in the cluster file. */
@@ -111,19 +112,24 @@ export class Application {
   /** Keeps a line for each run that commits, for at least this long or until a purge. */
   history(lifetime: Duration, options: HistoryOptions = {}): this {
     this.#history = new History(lifetime, options);
+    this.#track();
     return this;
   }
 
   /** Lists the keys that are in these states, each with the time at which it entered. */
   list<S extends string>(flow: State<S>, ...states: NoInfer<S>[]): this {
+    this.#track().add(flow.name, states);
+    return this;
+  }
+
+  #track(): StateLists {
     if (this.#lists === undefined) {
       const lists = new StateLists();
-      this.internal("~list", { input: (value) => value as Change }, applyChange);
-      this.command("~relist", { input: () => null }, (tx) => lists.update(tx, entriesOf(tx), false));
+      this.command("~relist", { input: () => null }, (tx) => lists.update(tx));
+      this.query("~tracking", ({ key }) => ({ history: this.#history?.keys(key) ?? false, lists: lists.states() }));
       this.#lists = lists;
     }
-    this.#lists.add(flow.name, states);
-    return this;
+    return this.#lists;
   }
 
   /**
@@ -197,15 +203,12 @@ export class Application {
     if (question.app !== this.name) throw new Error(`this worker runs ${this.name}, not ${question.app}`);
     const handler = this.#handlers.get(`${question.kind} ${question.name}`);
     if (handler === undefined) throw new Failure("missing", this.#lacks(question.kind, question.name));
-    const tracked = this.#tracks(question) ? new TrackedRun(this.name, tx, this.#history, this.#lists) : undefined;
+    const lists = question.kind === "query" || question.name === "~relist" ? undefined : this.#lists;
+    if (lists && question.origin === undefined) throw new Error("histories and lists need every node to be upgraded");
+    const tracked = lists && new TrackedRun(this.name, tx, this.#history, lists);
     const reply = writeJson(immediate(handler.run(tracked ?? tx, question)));
     tracked?.end(question.name, question.kind === "outcome" ? outcomeIn(question) : undefined);
     return `"reply":${reply},"destinations":${handler.destinations},"transact":${tx.transact()}`;
-  }
-
-  #tracks({ kind, name }: Question): boolean {
-    const isOfLists = kind === "command" && (name === "~list" || name === "~relist");
-    return kind !== "query" && !isOfLists && (this.#history ?? this.#lists) !== undefined;
   }
 
   #add(kind: Kind, name: string, destinations: readonly string[], run: Handler["run"]): this {

@@ -68,6 +68,7 @@ export class Sandbox {
   #open: Open[] = [];
   #timers: Timer[] = [];
   #now: number;
+  #runs = 0;
 
   /** The cluster has these destinations. Its clock starts at `now`, and only `advance` moves it. */
   constructor(
@@ -213,7 +214,8 @@ export class Sandbox {
   ): unknown {
     const records = Object.fromEntries(this.#records.get(key) ?? []);
     const emitted = [...(this.#onceNames.get(key) ?? [])];
-    const line = writeJson({ app: this.app.name, kind, name, key, input, records, emitted, now: this.#now, ...more });
+    const run = { origin: `0/0/~${++this.#runs}`, now: this.#now, ...more };
+    const line = writeJson({ app: this.app.name, kind, name, key, input, records, emitted, ...run });
     const { reply, transact, refusal, failure } = parseJson(this.app.answer(line)) as {
       reply: unknown;
       transact: Decision;

@@ -1,6 +1,5 @@
-import { Refusal } from "./errors.js";
 import { cut, type History } from "./history.js";
-import { type Entries, entriesOf, LIST_KEY, type StateLists } from "./lists.js";
+import type { StateLists } from "./lists.js";
 import { ENTERED } from "./state.js";
 import {
   type Call,
@@ -20,17 +19,14 @@ export class TrackedRun implements Transaction {
   readonly #did: string[][] = [];
   /** Undefined if this run leaves no line. */
   #history: History | undefined;
-  /** The key's entries in lists when the run began. Undefined until the run may have changed them. */
-  #entries: Entries | undefined;
-  #isPurged = false;
+  #wroteListedState = false;
 
   constructor(
     private readonly app: string,
     private readonly tx: Transaction,
     history: History | undefined,
-    private readonly lists: StateLists | undefined,
+    private readonly lists: StateLists,
   ) {
-    if (lists && tx.key.startsWith(LIST_KEY)) throw Refusal.invalid(`keys that start with ${LIST_KEY} are reserved`);
     this.key = tx.key;
     this.eventId = tx.eventId;
     this.cause = tx.cause;
@@ -39,7 +35,7 @@ export class TrackedRun implements Transaction {
 
   /** Call it once the handler has returned. */
   end(handler: string, outcome: Outcome | undefined): void {
-    if (this.#entries) this.lists?.update(this.tx, this.#entries, this.#isPurged);
+    if (this.#wroteListedState) this.lists.update(this.tx);
     this.#history?.add(this.tx, handler, outcome, this.#did);
   }
 
@@ -48,23 +44,21 @@ export class TrackedRun implements Transaction {
   }
 
   put(name: string, value: NonNullable<unknown>, lifetime?: Duration): void {
-    if (this.lists?.watches(name)) {
+    if (this.lists.watches(name)) {
       if (lifetime !== undefined)
         throw new TypeError(`the record ${name} holds a listed state, so it can have no lifetime`);
-      this.#entries ??= entriesOf(this.tx);
+      this.#wroteListedState = true;
     }
     this.tx.put(name, value, lifetime);
   }
 
   delete(name: string): void {
-    if (this.lists?.watches(name)) this.#entries ??= entriesOf(this.tx);
+    if (this.lists.watches(name)) this.#wroteListedState = true;
     this.tx.delete(name);
   }
 
   purge(): void {
-    if (this.lists) this.#entries ??= entriesOf(this.tx);
     this.tx.purge();
-    this.#isPurged = true;
     this.#history = undefined;
   }
 

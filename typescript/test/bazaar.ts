@@ -51,9 +51,6 @@ app
   })
   .command("remind", any, (tx) => tx.schedule("remind", "0s", "announce", "/reminder"))
   .internal("announce", text, (tx, path) => events.emit(tx, bus(tx, path)))
-  .command("pass", text, (tx, left) =>
-    left === "" ? ORDER.enter(tx, "held") : tx.send({ key: tx.key, command: "pass", input: left.slice(1) }),
-  )
   .command("cancel", any, (tx) => {
     scan.cancel(tx);
     saga.undo(tx);

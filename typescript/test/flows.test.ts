@@ -178,26 +178,21 @@ test("a waiting call whose once name is taken is dropped from a sequence, and re
   assert.deepEqual([shop.effects(), shop.records("k")], [[], { refused: ["hold"] }]);
 });
 
-test("lists are exact whatever the order of their messages, and a purge leaves nothing", () => {
+test("a key's note names its listed state, and a purge leaves nothing", () => {
   const app = new Application("shop").history("9d").list(ORDER, "held", "paid");
   app
     .command("enter", { input: String }, (tx, state) => ORDER.enter(tx, state))
     .command("forget", any, (tx) => tx.purge());
-  const shop = new Sandbox(app);
-  const random = randomFrom(1);
-  const listed = () =>
-    Object.keys(shop.records(`~list/${"k".charCodeAt(0) % 64}`)).map((it) => it.replace(/\/\w+\//, " "));
-  for (let round = 0; round < 100; round++) {
-    let last = "";
-    for (let step = 0; step < 6; step++) {
-      last = ["held", "paid", "done", ""][random(4)] ?? "";
-      shop.command("k", last === "" ? "forget" : "enter", last);
-      shop.advance(`${random(2)}ms`);
-    }
-    while (shop.effects().length > 0) shop.effects()[random(shop.effects().length)]?.deliver();
-    assert.deepEqual(listed(), last === "held" || last === "paid" ? [`${last} k`] : []);
-    if (last === "") assert.deepEqual(shop.records("k"), {});
-  }
+  const shop = new Sandbox(app, [], new Date(35));
+  const notes = ["held", "held", "paid", "done", "held"].map((state) => {
+    shop.command("k", "enter", state);
+    shop.advance("1ms");
+    return shop.records("k")["~lists"];
+  });
+  shop.command("k", "forget");
+
+  assert.deepEqual(notes, ["held/00000000z/", "held/00000000z/", "paid/000000011/", undefined, "held/000000013/"]);
+  assert.deepEqual(shop.records("k"), {});
 });
 
 test("a sandbox keeps a node's rules for once, events, internal commands and failed runs", () => {

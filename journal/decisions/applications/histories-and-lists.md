@@ -20,15 +20,24 @@ A history's line is one record with a lifetime. Its name is the time, or the las
 
 `now()` holds a run back while clocks disagree, and a note must not. `roughNow()` was added for that. Its first version read the machine's clock in `app`, which the architecture's test refused.
 
-## Lists need no order
+## A list's entry commits with its key
 
-**A wrong guess** in the first design was that a list's changes must arrive in order, through a sequence. Messages run exactly once, so counting commutes: a leaving that overtakes its entering is kept as a debt, under a name that no listing sees. That saves an outcome handler and a queue for each change, and it survives a purge, which erases a queue and runs no handler. Both languages' tests deliver the messages in random orders.
+Lists were first made of messages to 64 keys, which counted enterings and leavings, so that their order did not matter. That took two exceptions in the core: such a message could not be cancelled, and had no limit of hops. It still broke. With one node's uploads cut from an archive, 60 keys were restored, and a list named keys that were not in its state and lacked others that were, for good.
 
-The price is that a lost message is never made up for, where a message with the whole state would be at the next change. So a list's message cannot be cancelled, and has no limit of hops; at first it had both. It is lost only with an incomplete archive. Messages with the whole state and a version were rejected, since they need a tombstone that names a purged key, and the last one could still be cancelled.
+| Option | |
+|---|---|
+| Check each page against its keys | It hides stale entries, but cannot find a missing one. |
+| Entries with versions, and `~relist` on every key | It needs an operator, and a tombstone that names a purged key. |
+| Lists refuse after such a restore, until a scan has rebuilt them | A generation in every entry and in the workers' protocol, and a scan of all keys that must survive fail-overs |
+| Each group lists its own keys, in the decision that changes them | Chosen |
 
-Entries lie on 64 keys, by the key's hash. A page asks each for a thirty-second of its length plus 8, and ends where the first of them was cut off. Asking each for the whole length would read 64 times what a long listing needs.
+**The wrong guess** was that a list must be built on the public API alone. A group's log is cut between decisions, so nothing can part two rows of one decision. The library writes a note in the key, `~lists`. The primary mirrors each change of it, and a purge, into rows of the empty key, on which no handler can run. Debts, both exceptions and the lag are gone, and workers and test kits only write a record. The core gained 70 lines, and a purge reads one more row.
 
-Eight mistakes were planted in the libraries at once, such as dropping the debt, naming a line by its time alone, and undoing while a step is open. The test that was meant for each failed.
+A page asks each group for twice its share plus 8, and ends where the first of them was cut off. Asking each for the whole length would read 64 times what a long listing needs.
+
+A misspelt state gave an empty list. Only the application knows its states, so a listing also runs its query `~tracking`. That refuses a state which is no longer listed too, whose entries nothing keeps right.
+
+Eight mistakes were planted in the libraries at once, such as naming a line by its time alone, and undoing while a step is open. The test that was meant for each failed.
 
 ## Cost
 

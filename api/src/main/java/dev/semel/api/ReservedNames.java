@@ -1,5 +1,8 @@
 package dev.semel.api;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Where {@link Tracking} keeps its records, for the node that reads them. Every name that starts
  * with {@code ~} is reserved for Semel's libraries. The TypeScript package uses the same names.
@@ -8,14 +11,14 @@ public final class ReservedNames {
   /** What the names of a history's lines start with. The rest sorts by time. */
   public static final String HISTORY = "~h/";
 
-  /** What the keys that hold an application's lists start with. A number follows. */
-  public static final String LIST_KEY = "~list/";
+  /**
+   * A key's note of the lists that it is in, as a text with {@code STATE/SINCE/} for each. The
+   * primary keeps its group's lists equal to these notes.
+   */
+  public static final String LISTS = "~lists";
 
-  /** The command that changes a list. */
-  public static final String LIST_COMMAND = "~list";
-
-  /** How many of those keys there are. Stored entries depend on it, so it never changes. */
-  public static final int LIST_KEYS = 64;
+  /** The query that says whether a key has a {@code history}, and which {@code lists} there are. */
+  public static final String TRACKING = "~tracking";
 
   /** The length of a {@link #stamp}. */
   public static final int STAMP_LENGTH = 9;
@@ -24,11 +27,15 @@ public final class ReservedNames {
 
   private ReservedNames() {}
 
-  /**
-   * Whether a message changes a list. No later one would make up for it, so it is never refused.
-   */
-  public static boolean changesList(String key, String command) {
-    return command.equals(LIST_COMMAND) && key.startsWith(LIST_KEY);
+  /** Each {@code STATE/SINCE/} in a {@linkplain #LISTS note}. */
+  public static List<String> entriesIn(String note) {
+    List<String> entries = new ArrayList<>(1);
+    for (int start = 0, end;
+        (end = note.indexOf('/', note.indexOf('/', start) + 1) + 1) > start;
+        start = end) {
+      entries.add(note.substring(start, end));
+    }
+    return entries;
   }
 
   /** Milliseconds since 1970, as short text that sorts as they do. */

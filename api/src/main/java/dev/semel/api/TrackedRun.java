@@ -4,28 +4,21 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a run's decisions on, and notes those that its history and its lists need. */
 final class TrackedRun implements Transaction, State.Watcher {
   private final Transaction tx;
-  private final @Nullable StateLists lists;
+  private final StateLists lists;
   private final List<List<String>> did = new ArrayList<>();
 
   /** Null if this run leaves no line. */
   private @Nullable KeyHistory history;
 
-  /** The key's entries in lists when the run began. Null until the run may have changed them. */
-  private @Nullable Map<String, String> entries;
+  private boolean wroteListedState;
 
-  private boolean isPurged;
-
-  TrackedRun(Transaction tx, @Nullable KeyHistory history, @Nullable StateLists lists) {
-    if (lists != null && tx.key().startsWith(ReservedNames.LIST_KEY)) {
-      throw Refusal.invalid("keys that start with " + ReservedNames.LIST_KEY + " are reserved");
-    }
+  TrackedRun(Transaction tx, @Nullable KeyHistory history, StateLists lists) {
     this.tx = tx;
     this.history = history != null && history.keys().test(tx.key()) ? history : null;
     this.lists = lists;
@@ -33,8 +26,8 @@ final class TrackedRun implements Transaction, State.Watcher {
 
   /** Call it once the handler has returned. */
   void end(String handler, @Nullable Outcome outcome) {
-    if (lists != null && entries != null) {
-      lists.update(tx, entries, isPurged);
+    if (wroteListedState) {
+      lists.update(tx);
     }
     if (history != null) {
       history.add(tx, handler, outcome, did);
@@ -48,13 +41,13 @@ final class TrackedRun implements Transaction, State.Watcher {
 
   @Override
   public void put(String name, Object value) {
-    beforeWriting(name);
+    wroteListedState |= lists.watches(name);
     tx.put(name, value);
   }
 
   @Override
   public void put(String name, Object value, Duration lifetime) {
-    if (lists != null && lists.watches(name)) {
+    if (lists.watches(name)) {
       throw new IllegalArgumentException(
           "the record " + name + " holds a listed state, so it can have no lifetime");
     }
@@ -63,15 +56,13 @@ final class TrackedRun implements Transaction, State.Watcher {
 
   @Override
   public void delete(String name) {
-    beforeWriting(name);
+    wroteListedState |= lists.watches(name);
     tx.delete(name);
   }
 
   @Override
   public void purge() {
-    rememberEntries();
     tx.purge();
-    isPurged = true;
     history = null;
   }
 
@@ -110,18 +101,6 @@ final class TrackedRun implements Transaction, State.Watcher {
         words[i] = KeyHistory.cut(words[i]);
       }
       did.add(List.of(words));
-    }
-  }
-
-  private void beforeWriting(String name) {
-    if (lists != null && lists.watches(name)) {
-      rememberEntries();
-    }
-  }
-
-  private void rememberEntries() {
-    if (lists != null && entries == null) {
-      entries = StateLists.entriesOf(tx);
     }
   }
 

@@ -14,26 +14,22 @@ import org.jspecify.annotations.Nullable;
  * decision. Declare every handler on the registry that {@link #on} returns:
  *
  * <pre>{@code
- * registry = Tracking.of(this).history(Duration.ofDays(90)).list(ORDER, "shipping").on(registry);
+ * registry = new Tracking().history(Duration.ofDays(90)).list(ORDER, "shipping").on(registry);
  * }</pre>
  */
 public final class Tracking {
   private static final int USUAL_ANSWER_BYTES = 200;
   private static final int MOST_ANSWER_BYTES = 4096;
+  private static final int LONGEST_STATE = 200;
+  private static final int MOST_FLOWS = 16;
 
-  private final String app;
   private final Map<String, List<String>> listed = new LinkedHashMap<>();
   private @Nullable Duration lifetime;
   private Predicate<String> keys = key -> true;
   private int answerBytes = USUAL_ANSWER_BYTES;
 
-  private Tracking(String app) {
-    this.app = app;
-  }
-
-  public static Tracking of(Application application) {
-    return new Tracking(application.name());
-  }
+  /** The reply of the query {@link ReservedNames#TRACKING}. */
+  record Kept(boolean history, List<String> lists) {}
 
   /** Keeps a line for each run that commits, for at least this long or until a purge. */
   public Tracking history(Duration lineLifetime) {
@@ -65,6 +61,11 @@ public final class Tracking {
       if (state.isEmpty() || state.contains("/") || state.startsWith("~")) {
         throw new IllegalArgumentException(
             "the state '" + state + "' cannot be listed: it is empty, has a / or starts with ~");
+      } else if (state.length() > LONGEST_STATE) {
+        throw new IllegalArgumentException(
+            "a listed state has at most " + LONGEST_STATE + " characters");
+      } else if (!listed.containsKey(flow.name()) && listed.size() == MOST_FLOWS) {
+        throw new IllegalArgumentException("at most " + MOST_FLOWS + " flows can be listed");
       } else if (listed.values().stream().anyMatch(it -> it.contains(state))) {
         throw new IllegalArgumentException("the state " + state + " is listed twice");
       }
@@ -76,15 +77,16 @@ public final class Tracking {
   /** Returns a registry whose handlers are tracked. Later changes to this object do not count. */
   public Registry on(Registry registry) {
     KeyHistory history = lifetime == null ? null : new KeyHistory(lifetime, keys, answerBytes);
-    StateLists lists = listed.isEmpty() ? null : new StateLists(app, listed);
-    if (lists != null) {
-      lists.declareOn(registry);
-    }
+    StateLists lists = new StateLists(listed);
+    registry.command("~relist", byte[].class, (tx, ignored) -> lists.update(tx));
+    registry.query(
+        ReservedNames.TRACKING,
+        (key, ignored) ->
+            new Kept(history != null && history.keys().test(key.key()), lists.states()));
     return new Tracked(registry, history, lists);
   }
 
-  private record Tracked(
-      Registry registry, @Nullable KeyHistory history, @Nullable StateLists lists)
+  private record Tracked(Registry registry, @Nullable KeyHistory history, StateLists lists)
       implements Registry {
     @Override
     public <I> void command(

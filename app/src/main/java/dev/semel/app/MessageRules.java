@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Effect;
-import dev.semel.api.ReservedNames;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
@@ -22,11 +21,6 @@ public final class MessageRules {
   private static final int LONGEST_NAME = 1024;
 
   private MessageRules() {}
-
-  /** A list's message sends no other, so it is part of no loop. */
-  public static boolean isTooDeep(int hops, String key, String command) {
-    return hops > HandlerLimits.MESSAGE_HOPS && !ReservedNames.changesList(key, command);
-  }
 
   /** A refusal that no command has made. The detail must need no escaping in JSON. */
   public static ServiceAnswer refusal(int status, String detail) {

@@ -104,7 +104,7 @@ final class KeyCommand {
       output.result(
           Map.of("runs", runs),
           runs.isEmpty()
-              ? "That key has no history. Either its application keeps none, or it has expired or was purged, or no run has changed the key."
+              ? "That key has no history. Either it has expired or was purged, or no run has changed the key."
               : table.toString().strip());
       return 0;
     }
@@ -146,7 +146,7 @@ final class KeyCommand {
       if (more) {
         output.progress("There are more. Raise --limit.");
       } else if (keys.isEmpty()) {
-        output.progress("No key is listed so. An application lists only the states that it names.");
+        output.progress("No key is listed so.");
       }
       return 0;
     }

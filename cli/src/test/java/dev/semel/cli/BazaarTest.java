@@ -78,18 +78,26 @@ abstract class BazaarTest extends ProcessTest {
 
   /** Goes on with other nodes, from the state at an earlier time. Timers stay paused. */
   void restoreAt(Instant time) throws Exception {
+    stopCluster();
+    restore("--at=" + time);
+    operate("destinations", "release", "--all");
+  }
+
+  void stopCluster() {
     operate("backup", "status");
     client.close();
     cluster.close();
+  }
+
+  void restore(String option) throws Exception {
     cluster =
         new LocalCluster(folder.resolve("restored"), Semel.class, JavaProcess.LIGHT_OPTIONS)
             .configure(settings, 3);
     for (int node = 1; node <= 3; node++) {
       String data = "--data=" + cluster.data(node);
-      Run.on(cluster, "restore", "--id=" + node, data, "--take-over", "--at=" + time).succeeded();
+      Run.on(cluster, "restore", "--id=" + node, data, "--take-over", option).succeeded();
     }
     startNodes();
-    operate("destinations", "release", "--all");
   }
 
   /** Runs a command until it succeeds, as an operator would while primaries move. */

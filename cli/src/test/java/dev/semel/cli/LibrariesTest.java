@@ -1,15 +1,19 @@
 package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.map.StatusJson;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -204,9 +208,60 @@ class LibrariesTest extends BazaarTest {
   }
 
   @Test
-  void aListsMessageIsNeverTooDeep() throws Exception {
-    run("far", "pass", ".".repeat(32)).join();
-    eventually(() -> assertThat(keysIn("held")).containsExactly("far"));
+  void listsAgreeWithTheirKeysAfterAnArchiveHasLostOneNodesUploads() throws Exception {
+    List<String> keys = IntStream.range(0, 60).mapToObj(it -> "order-" + it).toList();
+    moveAndArchive(keys, "held", 1);
+    List<Path> before = archivedStreams();
+    moveAndArchive(keys, "failed", 2);
+    stopCluster();
+    List<Path> later = archivedStreams().stream().filter(it -> !before.contains(it)).toList();
+    Map<Path, List<Path>> byStream = later.stream().collect(groupingBy(Path::getParent));
+    for (Path lost : Collections.max(byStream.values(), Comparator.comparing(List::size))) {
+      Files.delete(lost);
+    }
+
+    restore("--incomplete");
+
+    Map<String, List<String>> byState = keys.stream().collect(groupingBy(this::stateOf));
+    assertThat(byState).containsOnlyKeys("held", "failed");
+    byState.forEach(
+        (state, own) -> assertThat(keysIn(state)).containsExactlyInAnyOrderElementsOf(own));
+  }
+
+  @Test
+  void aMisspeltApplicationOrStateIsRefusedWithItsCause() {
+    assertThat(Run.on(cluster, "keys", "list", "bazaar", "--state=hled").exitedWith(2).err())
+        .contains("bazaar does not list the state hled", "failed, held");
+    assertThat(Run.on(cluster, "keys", "list", "bazar", "--state=held").exitedWith(2).err())
+        .contains("no application is named bazar");
+    assertThat(Run.on(cluster, "key", "history", "bazar", "order").exitedWith(2).err())
+        .contains("no application is named bazar");
+    assertThat(Run.on(cluster, "key", "history", "outbox", "order").exitedWith(2).err())
+        .contains("outbox keeps no history");
+    assertThat(keysIn("held")).isEmpty();
+    assertThat(history("order")).isEmpty();
+  }
+
+  /** Each call waits for the archive, so once it is made, the archive has its move. */
+  private void moveAndArchive(List<String> keys, String state, int moves) {
+    keys.stream().map(it -> run(it, "move", state)).toList().forEach(CompletableFuture::join);
+    eventually(() -> keys.forEach(key -> assertThat(actions.get(key)).hasSize(moves)));
+    eventually(() -> assertThat(keysIn(state)).hasSameSizeAs(keys));
+  }
+
+  private List<Path> archivedStreams() throws IOException {
+    try (Stream<Path> all = Files.walk(folder.resolve("archive"))) {
+      return all.filter(it -> it.toString().contains("/streams/") && Files.isRegularFile(it))
+          .toList();
+    }
+  }
+
+  private String stateOf(String key) {
+    return asSupport("key", "show", "bazaar", key).findParents("name").stream()
+        .filter(it -> it.path("name").asText().equals("order"))
+        .map(it -> it.path("value").path("text").asText().replace("\"", ""))
+        .findAny()
+        .orElseThrow();
   }
 
   private JsonNode timersOf(String key) {

@@ -131,20 +131,6 @@ class MessagesTest extends ThreeGroups {
   }
 
   @Test
-  void aListsMessageCannotBeCancelledAndRunsOnceItsCommandIsBack() {
-    var _ = groups.get(0).submit(request(new Send(List.of("~list/1"), "~list", "heard"), 0));
-    run(2000);
-    MessageId stuck = MessageId.parse(list(0, MessageState.STUCK).getFirst().id());
-    assertThat(groups.get(0).ask(new ChangeMessage(stuck, Verb.CANCEL, null)))
-        .asString()
-        .contains("CONFLICT", "changes a list");
-    commands.put("~list", commands.get("add"));
-    newViews();
-    run(5000);
-    assertThat(read(0, "status")).isEqualTo(200);
-  }
-
-  @Test
   void anOutcomeWhoseHandlerFailsIsLoggedAndFreesItsReceipt() {
     outcomesFail = true;
     send("add", 1);

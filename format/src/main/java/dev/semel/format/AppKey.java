@@ -27,6 +27,11 @@ public record AppKey(String app, String key, byte[] prefix) {
     return new AppKey(app, key, out.size() == out.array().length ? out.array() : out.toArray());
   }
 
+  /** Its records are the entries of one group's lists. No handler can run on the empty key. */
+  public static AppKey ofLists(String app) {
+    return of(app, "");
+  }
+
   public static AppKey parse(byte[] prefix) {
     ByteReader in = new ByteReader(prefix);
     in.skip(1);
@@ -61,8 +66,12 @@ public record AppKey(String app, String key, byte[] prefix) {
     if (rowKey[0] != RowKey.APP_KEY || Arrays.mismatch(rowKey, MAP_PREFIX) == MAP_PREFIX.length) {
       return false;
     }
+    ByteReader in = new ByteReader(rowKey);
+    in.skip(1);
+    in.skip(in.varint32());
     int kind = prefixLength(rowKey);
-    return rowKey[kind] == RECORD
+    return in.varint32() > 0
+        && rowKey[kind] == RECORD
         && (kind + 1 == rowKey.length || rowKey[kind + 1] != (byte) CALL_COUNT);
   }
 

@@ -7,6 +7,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
 import dev.semel.app.MessageRules;
 import dev.semel.app.json.MalformedInput;
@@ -254,7 +255,7 @@ public final class Sandbox {
               + " is no open message to this application; answer others with succeed or refuse");
     }
     int hops = message.chain.hops() + 1;
-    if (MessageRules.isTooDeep(hops, message.targetKey().orElseThrow(), message.path())) {
+    if (hops > HandlerLimits.MESSAGE_HOPS) {
       message.delivered = MessageRules.TOO_DEEP;
     } else if (message.delivered == null) {
       String key = message.targetKey().orElseThrow();

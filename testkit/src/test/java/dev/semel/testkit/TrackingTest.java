@@ -18,9 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +37,7 @@ class TrackingTest implements Application {
   @Override
   public void register(Registry plain, Settings settings) {
     Registry registry =
-        Tracking.of(this)
+        new Tracking()
             .history(Duration.ofDays(9), key -> !key.equals("busy"))
             .list(ORDER, "held", "paid")
             .on(plain);
@@ -68,50 +66,46 @@ class TrackingTest implements Application {
               name);
           return name;
         });
+    registry.query("note", (key, _) -> key.get(ReservedNames.LISTS, String.class).orElse(""));
     registry.query("names", (key, given) -> key.names(given.get("prefix"), null, 1000));
   }
 
   @Test
-  void listsAreExactWhateverTheOrderOfTheirMessages() {
-    Random random = new Random(1);
-    List<String> states = List.of("held", "paid", "done");
-    for (int round = 0; round < 200; round++) {
-      String last = "";
-      for (int step = 0; step < 6; step++) {
-        last = states.get(random.nextInt(states.size()));
-        shop.command("k", random.nextInt(5) == 0 ? "forget" : "enter", '"' + last + '"');
-        shop.advance(Duration.ofMillis(random.nextInt(2)));
-      }
-      while (!shop.calls().isEmpty()) {
-        shop.calls().get(random.nextInt(shop.calls().size())).deliver();
-      }
-      assertThat(listed()).isEqualTo(last.equals("done") ? List.of() : List.of(last + " k"));
+  void aKeyKeepsItsAgeOnlyWhileItStaysInAListedState() {
+    List<String> notes = new ArrayList<>();
+    for (String state : List.of("held", "held", "paid", "done", "held")) {
+      shop.command("k", "enter", '"' + state + '"');
+      notes.add(noteOf("k"));
+      shop.advance(Duration.ofSeconds(1));
     }
+
+    assertThat(notes)
+        .map(it -> it.replaceFirst("/\\w+/", ""))
+        .containsExactly("held", "held", "paid", "", "held");
+    assertThat(notes.get(0)).isEqualTo(notes.get(1)).isLessThan(notes.get(4));
   }
 
   @Test
-  void aPurgeLeavesNoLineAndNoEntry() {
+  void aPurgeLeavesNoLineAndNoNote() {
     shop.command("k", "enter", "\"held\"");
-    shop.deliverMessages();
     assertThat(names("k", ReservedNames.HISTORY)).hasSize(1);
 
     shop.command("k", "forget", "\"\"");
-    shop.deliverMessages();
-
     assertThat(names("k", "")).isEmpty();
-    assertThat(listed()).isEmpty();
-    assertThatThrownBy(() -> shop.command("~list/1", "forget", "\"\"")).isInstanceOf(Refusal.class);
+
+    shop.command("k", "forget", "\"paid\"");
+    assertThat(noteOf("k")).startsWith("paid/");
   }
 
   @Test
   void relistingAddsAKeyFromBeforeItsListOnce() {
     shop.command("old", "untracked", "\"paid\"");
     shop.command("old", "~relist", "{}");
+    String first = noteOf("old");
     shop.advance(Duration.ofSeconds(1));
     shop.command("old", "~relist", "{}");
-    shop.deliverMessages();
 
-    assertThat(listed()).containsExactly("paid old");
+    assertThat(noteOf("old")).startsWith("paid/").isEqualTo(first);
   }
 
   @Test
@@ -167,12 +161,7 @@ class TrackingTest implements Application {
     return List.of(shop.query(key, "names", Map.of("prefix", prefix)).as(String[].class));
   }
 
-  /** With any debt that is left. */
-  private List<String> listed() {
-    return IntStream.range(0, ReservedNames.LIST_KEYS)
-        .mapToObj(part -> names(ReservedNames.LIST_KEY + part, ""))
-        .flatMap(List::stream)
-        .map(name -> name.replaceFirst("/\\w+/", " "))
-        .toList();
+  private String noteOf(String key) {
+    return shop.query(key, "note", Map.of()).as(String.class);
   }
 }

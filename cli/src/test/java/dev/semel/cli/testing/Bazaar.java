@@ -27,7 +27,7 @@ public final class Bazaar implements Application {
   @Override
   public void register(Registry plain, Settings settings) {
     Registry registry =
-        Tracking.of(this).history(Duration.ofDays(90)).list(ORDER, "held", "failed").on(plain);
+        new Tracking().history(Duration.ofDays(90)).list(ORDER, "held", "failed").on(plain);
     Sequence events = Sequence.declare(registry, "events", (_, _) -> {});
     registry.command(
         "move",
@@ -72,16 +72,6 @@ public final class Bazaar implements Application {
         Set.of("bus"),
         (tx, path) -> {
           events.emit(tx, Effect.call("bus", path, tx.key()));
-          return true;
-        });
-    registry.command(
-        "pass",
-        String.class,
-        (tx, left) -> {
-          if (left.isEmpty()) {
-            return ORDER.enter(tx, "held");
-          }
-          tx.emit(Effect.send("bazaar", tx.key(), "pass", left.substring(1)));
           return true;
         });
     declareFlows(registry);

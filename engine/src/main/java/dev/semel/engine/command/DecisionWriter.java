@@ -62,6 +62,10 @@ record DecisionWriter(
       }
     }
     writeRecords(decision, pins);
+    ListChange listChange = run.listChange();
+    if (listChange != null) {
+      listChange.write(pending);
+    }
     for (int i = 0; i < decision.cancelled().size(); i++) {
       outbox.cancellations().add(EffectName.of(run.appKey(), decision.cancelled().get(i)));
     }

@@ -105,6 +105,7 @@ final class HandlerRun implements RunOwner<RowRef> {
   private @Nullable RowRef answerRow;
 
   private @Nullable Pins pins;
+  private @Nullable ListChange listChange;
   private boolean lackedTime;
   private long commandId;
 
@@ -153,6 +154,7 @@ final class HandlerRun implements RunOwner<RowRef> {
     onceNames = null;
     answerRow = null;
     pins = null;
+    listChange = null;
     lackedTime = false;
     commandId = 0;
   }
@@ -294,6 +296,19 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   void pinWith(@Nullable Pins found) {
     pins = found;
+  }
+
+  /** Call it once the decision is whole, and before the run's rows are checked. */
+  void findListChange() {
+    try {
+      listChange = ListChange.find(appKey(), decision, rows);
+    } catch (RunRows.Abandoned lacksNote) {
+      rows.rethrowStoreFailure();
+    }
+  }
+
+  @Nullable ListChange listChange() {
+    return listChange;
   }
 
   /** Null unless its decision needs keys. */

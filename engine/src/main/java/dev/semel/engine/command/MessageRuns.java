@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
 import dev.semel.app.MessageRules;
 import dev.semel.app.json.MalformedInput;
@@ -109,8 +110,7 @@ final class MessageRuns {
     } else if (!log.hasRoom()) {
       incoming.putBack(message);
       return;
-    } else if (message.cancelled()
-        || MessageRules.isTooDeep(message.hops(), message.target().key(), message.command())) {
+    } else if (message.cancelled() || message.hops() > HandlerLimits.MESSAGE_HOPS) {
       answer(message, message.cancelled() ? CANCELLED : MessageRules.TOO_DEEP);
       return;
     }

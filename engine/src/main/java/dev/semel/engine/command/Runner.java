@@ -164,6 +164,7 @@ final class Runner {
               decision,
               parent);
       run.pinWith(pins);
+      run.findListChange();
     } else if (end instanceof Parked) {
       return end;
     }

@@ -3,7 +3,6 @@ package dev.semel.engine.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.api.ReservedNames;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.RowKey;
@@ -122,11 +121,6 @@ public final class MessageOperations {
   }
 
   private static @Nullable String whyNot(GroupRequest.ChangeMessage change, MessageRow row) {
-    if (change.verb() == GroupRequest.ChangeMessage.Verb.CANCEL
-        && ReservedNames.changesList(row.target().key(), row.effect().intent().path())) {
-      return "it changes a list of keys, which would stay wrong without it; it runs by itself once"
-          + " its application runs and lists any state";
-    }
     return change.lacksBody() && row.effect().needsAnswer()
         ? GroupRequest.ResolveEffect.NEEDS_BODY
         : null;

@@ -66,8 +66,10 @@ public final class Api {
     new MessageRoutes(gateway).addTo(router);
     new TimerRoutes(gateway).addTo(router);
     new KeyRoutes(gateway).addTo(router);
-    new HistoryRoutes(new RecordPages(gateway)).addTo(router);
-    new ListRoutes(new RecordPages(gateway)).addTo(router);
+    RecordPages pages = new RecordPages(gateway);
+    pages.addTo(router);
+    new HistoryRoutes(pages).addTo(router);
+    new ListRoutes(pages).addTo(router);
     new FeedRoutes(cluster, gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);

@@ -6,10 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.api.ReservedNames;
+import dev.semel.format.AppKey;
 import dev.semel.http.server.Responder;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.api.RecordPages.Page;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A key's history, from the records that its application's tracking has written. */
 record HistoryRoutes(RecordPages pages) {
@@ -17,15 +21,31 @@ record HistoryRoutes(RecordPages pages) {
     router.add("GET", "/v1/keys/{app}/{key}/history", Access.SHOW, this::read);
   }
 
+  /** Lines are shown whatever the application says, so that they can be read while it is down. */
   private void read(RouteRequest request, Responder out) {
-    pages.answer(
-        request,
-        List.of(request.variable(1)),
-        ReservedNames.HISTORY,
-        request.parametersAmong(List.of("after", "limit")).get("after"),
-        RecordPages.limitOf(request),
-        all -> describe(all.getFirst()),
-        out);
+    String app = request.variable(0);
+    String key = request.variable(1);
+    String after = request.parametersAmong(List.of("after", "limit")).get("after");
+    GroupRequest.ListRecords lines =
+        new GroupRequest.ListRecords(
+            AppKey.of(app, key),
+            ReservedNames.HISTORY,
+            after == null ? null : ReservedNames.HISTORY + after,
+            RecordPages.limitOf(request));
+    Page page = new Page(pages.groupOf(key), RecordPages.pathOf(app, key) + "/records", lines);
+    String why = app + " keeps no history of this key";
+    pages
+        .read(List.of(page), all -> describe(all.getFirst()), request, out)
+        .thenComposeAsync(
+            answer ->
+                answer.status() != 200 || !ReplyJson.read(answer.body()).path("runs").isEmpty()
+                    ? CompletableFuture.completedFuture(answer)
+                    : pages
+                        .refusalOf(
+                            key, it -> it.path("history").asBoolean() ? null : why, request, out)
+                        .thenApply(refusal -> refusal == null ? answer : refusal),
+            out.loop())
+        .whenComplete(Problem.answering(out));
   }
 
   private static JsonNode describe(JsonNode page) {

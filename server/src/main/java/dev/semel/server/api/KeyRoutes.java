@@ -46,9 +46,13 @@ record KeyRoutes(Gateway gateway) {
   }
 
   private static GroupRequest.ListRecords records(RouteRequest request) {
+    return records(AppKey.of(request.variable(0), request.variable(1)), request);
+  }
+
+  static GroupRequest.ListRecords records(AppKey key, RouteRequest request) {
     Map<String, String> parameters = request.parametersAmong(List.of("prefix", "after", "limit"));
     return new GroupRequest.ListRecords(
-        AppKey.of(request.variable(0), request.variable(1)),
+        key,
         parameters.getOrDefault("prefix", ""),
         parameters.get("after"),
         RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));

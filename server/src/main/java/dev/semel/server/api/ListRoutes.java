@@ -8,7 +8,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.api.ReservedNames;
 import dev.semel.api.Settings;
+import dev.semel.format.AppKey;
 import dev.semel.http.server.Responder;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.api.RecordPages.Page;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,13 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The keys in a state, oldest first, merged from the keys that hold an application's lists. */
+/** The keys in a state, oldest first, merged from every group's own list. */
 record ListRoutes(RecordPages pages) {
-  private static final List<String> KEYS =
-      IntStream.range(0, ReservedNames.LIST_KEYS)
-          .mapToObj(it -> ReservedNames.LIST_KEY + it)
-          .toList();
+  /** An application lists the same states for every key. */
+  private static final String ANY_KEY = "~";
 
   /** What follows the state in an entry's name. */
   private static final Pattern ENTRY = Pattern.compile("(?s)[0-9a-z]{" + STAMP_LENGTH + "}/.+");
@@ -34,6 +36,13 @@ record ListRoutes(RecordPages pages) {
 
   void addTo(Router router) {
     router.add("GET", "/v1/lists/{app}/{state}", Access.SHOW, this::read);
+    router.add("GET", "/v1/lists/{app}/groups/{group}", Access.SHOW, this::readPart);
+  }
+
+  private void readPart(RouteRequest request, Responder out) {
+    Gateway gateway = pages.gateway();
+    GroupRequest read = KeyRoutes.records(AppKey.ofLists(request.variable(0)), request);
+    gateway.ask(gateway.group(request.variable(1)), read, request.http(), out);
   }
 
   private void read(RouteRequest request, Responder out) {
@@ -46,17 +55,34 @@ record ListRoutes(RecordPages pages) {
             : System.currentTimeMillis()
                 - RouteRequest.parsed(() -> Settings.parseDuration("older-than", age)).toMillis();
     int limit = RecordPages.limitOf(request);
-    String prefix = request.variable(1) + "/";
+    String app = request.variable(0);
+    String state = request.variable(1);
+    String prefix = state + "/";
+    String after = parameters.get("after");
+    int groups = pages.gateway().groups();
     // Keys spread evenly, so this nearly always fills the page. If not, the page is only shorter.
-    int eachLimit = Math.min(limit, 2 * limit / KEYS.size() + 8);
-    pages.answer(
-        request,
-        KEYS,
-        prefix,
-        parameters.get("after"),
-        eachLimit,
-        all -> merge(all, prefix, limit, latestMillis),
-        out);
+    int eachLimit = Math.min(limit, 2 * limit / groups + 8);
+    GroupRequest.ListRecords entries =
+        new GroupRequest.ListRecords(
+            AppKey.ofLists(app), prefix, after == null ? null : prefix + after, eachLimit);
+    String path = "/v1/lists/" + RouteRequest.encode(app) + "/groups/";
+    List<Page> parts =
+        IntStream.range(0, groups).mapToObj(it -> new Page(it, path + it, entries)).toList();
+    pages
+        .refusalOf(ANY_KEY, it -> whyNot(app, state, it.path("lists")), request, out)
+        .thenCombine(
+            pages.read(parts, all -> merge(all, prefix, limit, latestMillis), request, out),
+            (refusal, page) -> refusal == null ? page : refusal)
+        .whenComplete(Problem.answering(out));
+  }
+
+  /** Entries of a state that is no longer listed may be stale, so they are never shown. */
+  private static @Nullable String whyNot(String app, String state, JsonNode lists) {
+    List<String> listed = lists.valueStream().map(JsonNode::asText).toList();
+    return listed.contains(state)
+        ? null
+        : "%s does not list the state %s; it lists %s"
+            .formatted(app, state, listed.isEmpty() ? "none" : String.join(", ", listed));
   }
 
   static JsonNode merge(List<JsonNode> parts, String prefix, int limit, long latestMillis) {

@@ -1,8 +1,8 @@
 package dev.semel.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.api.ReservedNames;
 import dev.semel.base.KeyGroups;
-import dev.semel.format.AppKey;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
@@ -10,60 +10,104 @@ import dev.semel.primary.request.GroupRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a request from pages of records, which are read with its caller's token. */
+/**
+ * Answers a request from pages of the records that an application's tracking has written. They are
+ * read with the caller's token.
+ */
 record RecordPages(Gateway gateway) {
   static final int MAX_PAGE = 1000;
+
+  /** A page, and the path at which another node serves it. */
+  record Page(int group, String path, GroupRequest.ListRecords read) {
+    private String target() {
+      String after = read.after();
+      return "%s?limit=%d&prefix=%s%s"
+          .formatted(
+              path,
+              read.limit(),
+              RouteRequest.encode(read.prefix()),
+              after == null ? "" : "&after=" + RouteRequest.encode(after));
+    }
+  }
 
   static int limitOf(RouteRequest request) {
     return RouteRequest.number(
         "limit", request.parameters().getOrDefault("limit", "100"), 1, MAX_PAGE);
   }
 
-  /**
-   * Reads a page of each key of the request's application.
-   *
-   * @param after the rest of a name, after the prefix
-   * @param join runs off the loops, and only if every page was read
-   */
-  void answer(
-      RouteRequest request,
-      List<String> keys,
-      String prefix,
-      @Nullable String after,
-      int limit,
+  static String pathOf(String app, String key) {
+    return "/v1/keys/" + RouteRequest.encode(app) + "/" + RouteRequest.encode(key);
+  }
+
+  void addTo(Router router) {
+    router.add(
+        "GET",
+        "/v1/keys/{app}/{key}/tracking",
+        Access.SHOW,
+        (request, out) ->
+            gateway.ask(
+                groupOf(request.variable(1)),
+                queryOf(request.variable(1), request),
+                request.http(),
+                out));
+  }
+
+  int groupOf(String key) {
+    return KeyGroups.groupOf(key, gateway.groups());
+  }
+
+  /** The function runs off the loops, and only if every page was read. */
+  CompletableFuture<HttpResponse> read(
+      List<Page> pages,
       Function<List<JsonNode>, JsonNode> join,
+      RouteRequest request,
       Responder out) {
-    String app = request.variable(0);
-    String from = after == null ? null : prefix + after;
-    String query =
-        "/records?limit=%d&prefix=%s%s"
-            .formatted(
-                limit,
-                RouteRequest.encode(prefix),
-                from == null ? "" : "&after=" + RouteRequest.encode(from));
     List<CompletableFuture<HttpResponse>> asked =
-        keys.stream()
-            .map(
-                key ->
-                    gateway.answerOf(
-                        KeyGroups.groupOf(key, gateway.groups()),
-                        new GroupRequest.ListRecords(AppKey.of(app, key), prefix, from, limit),
-                        HttpRequest.get(
-                            "/v1/keys/"
-                                + RouteRequest.encode(app)
-                                + "/"
-                                + RouteRequest.encode(key)
-                                + query,
-                            request.http().headers()),
-                        out.loop()))
-            .toList();
-    CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(_ -> joined(asked.stream().map(CompletableFuture::join).toList(), join))
-        .whenComplete(Problem.answering(out));
+        pages.stream().map(it -> ask(it.group, it.read, it.target(), request, out)).toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(_ -> joined(asked.stream().map(CompletableFuture::join).toList(), join));
+  }
+
+  /**
+   * Asks the request's application what it tracks of a key. One that lacks the query tracks
+   * nothing, which its primary tells from a missing application only in words.
+   *
+   * @param whyNot from the application's answer, why the request is to be refused; or null
+   * @return a refusal, or null
+   */
+  CompletableFuture<@Nullable HttpResponse> refusalOf(
+      String key,
+      Function<JsonNode, @Nullable String> whyNot,
+      RouteRequest request,
+      Responder out) {
+    String target = pathOf(request.variable(0), key) + "/tracking";
+    return ask(groupOf(key), queryOf(key, request), target, request, out)
+        .thenApply(
+            answer -> {
+              JsonNode body = ReplyJson.read(answer.body());
+              if (answer.status() != 200
+                  && !(answer.status() == 404
+                      && body.path("detail").asText().endsWith(ReservedNames.TRACKING))) {
+                return answer;
+              }
+              String why = whyNot.apply(body.path("result"));
+              return why == null ? null : Problem.NOT_FOUND.response(why);
+            });
+  }
+
+  private static GroupRequest queryOf(String key, RouteRequest request) {
+    return new GroupRequest.Query(request.variable(0), key, ReservedNames.TRACKING, Map.of());
+  }
+
+  private CompletableFuture<HttpResponse> ask(
+      int group, GroupRequest read, String target, RouteRequest request, Responder out) {
+    return gateway.answerOf(
+        group, read, HttpRequest.get(target, request.http().headers()), out.loop());
   }
 
   private static HttpResponse joined(

@@ -164,7 +164,9 @@ function show(app, name) {
   const path = `v1/keys/${encodeURIComponent(app)}/${encodeURIComponent(name)}`;
   showIn("found", async (token) => {
     const [timeline, key] = await Promise.all([
-      pagedTable(`${path}/history?`, token, "runs", ["Time", "Ran", "Cause", "Did"], runRow),
+      pagedTable(`${path}/history?`, token, "runs", ["Time", "Ran", "Cause", "Did"], runRow).catch((why) => [
+        note(why.message),
+      ]),
       get(path, token),
     ]);
     return [...timeline, ...describe(key)];
@@ -190,7 +192,7 @@ export function listKeys() {
   const rowOf = (it) => [it.since, linkTo(app, it.key, it.key)];
   showIn("listed", async (token) => {
     const table = await pagedTable(path, token, "keys", ["Since", "Key"], rowOf);
-    return table.length ? table : [note("No key is listed so. An application lists only the states that it names.")];
+    return table.length ? table : [note("No key is listed so.")];
   });
 }
 
