@@ -562,7 +562,6 @@
 
 | Page | Status |
 |---|---|
-| [A restore can leave a list wrong, or run a saga's undo message again](restore/restores-upset-lists-and-undo-messages.md) | open |
 | [A take-over from a standby can borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
@@ -629,6 +628,7 @@
 | [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
 | [A restore applied one branch's entries to another's checkpoint](restore/restore-joins-two-branches.md) | fixed |
+| [A restore could leave a list wrong, or run a saga's undo message again](restore/restores-upset-lists-and-undo-messages.md) | fixed |
 | [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
 | [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |

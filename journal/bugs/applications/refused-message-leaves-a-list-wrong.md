@@ -8,6 +8,6 @@ A key that changed its state at the 32nd hop was never listed. An operator who c
 
 **Cause.** A list counts enterings and leavings, so no later message makes up for one that never runs.
 
-**Fix.** A list's message has no limit of hops, and its cancellation is refused with 409.
+**Fix.** At first a list's message had no limit of hops, and could not be cancelled. [Lists now need no messages](../../decisions/applications/histories-and-lists.md).
 
-**Tests.** `LibrariesTest.aListsMessageIsNeverTooDeep` and `MessagesTest.aListsMessageCannotBeCancelledAndRunsOnceItsCommandIsBack`.
+**Tests.** `ListsTest`.

@@ -1,10 +1,11 @@
-# A restore can leave a list wrong, or run a saga's undo message again
+# A restore could leave a list wrong, or run a saga's undo message again
 
-Status: open.
+Status: fixed.
 
-**Found by.** Models, by reading. Neither case was run, and no test holds them yet.
+**Found by** models, by reading. Both cases were then reproduced.
 
-**Lists.** A key enters and leaves a list by messages. If an incomplete archive has lost one, the entry is missing or stays for good, and `~relist` does not mend that. This half is fixed: [an entry now commits with its key](../../decisions/applications/histories-and-lists.md). `LibrariesTest.listsAgreeWithTheirKeysAfterAnArchiveHasLostOneNodesUploads` failed before.
+**Lists.** A key entered and left a list by messages. If an incomplete archive had lost one, the entry was missing or stayed for good. Now [an entry commits with its key](../../decisions/applications/histories-and-lists.md).
 
-**Sagas.** An undo that is a call has a `once` name from the run that stores it. One that is a message has none. If it was stored before the restored time and sent after it, a new command that undoes the saga sends it again.
-The first run's calls are in the restore's findings.
+**Sagas.** An undo that is a message had no identity from the run that stored it. If it was stored before the restored time and sent after it, a new command that undid the saga sent it again. Now [a stored effect begins its own chain](../../decisions/applications/libraries-for-flows.md), and any later restore or full restart puts it in doubt.
+
+**Tests.** `LibrariesTest.listsAgreeWithTheirKeysAfterAnArchiveHasLostOneNodesUploads`, `ListsTest` and `StoredEffectsTest`.
