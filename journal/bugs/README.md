@@ -562,7 +562,6 @@
 
 | Page | Status |
 |---|---|
-| [A take-over from a standby can borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | accepted |
@@ -648,6 +647,7 @@
 | [A shut-out cluster's next primary fenced its successor out](restore/next-primary-shows-an-unarchived-lift.md) | fixed |
 | [A stray segment hid the archive's end](restore/stray-segment-hides-the-end.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
+| [A take-over from a standby could borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | fixed |
 | [A take-over of a copy stopped the live cluster](restore/take-over-of-a-copy-stops-the-live-cluster.md) | fixed |
 | [A take-over overlooked an added node](restore/take-over-overlooks-an-added-node.md) | fixed |
 | [A take-over refuses a lost message only after the seal](restore/lost-message-is-refused-after-the-seal.md) | fixed |

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A restore to an earlier time borrows nothing. One to the end into empty folders has read all that it borrows.
 
-**Left.** A take-over from a standby reads no part, and so can borrow a damaged one. Reading them would take the time that a standby is there to save. `semel backup verify` shows it.
+**Since.** [One rule](standby-borrows-a-damaged-part.md) covers this and the standby: a history borrows only what its restore has read.
 
-**Test.** `FollowerTest.onlyARestoreToTheEndBorrows`.
+**Test.** `FollowerTest.aRestoreLendsOnlyThePartsThatItHasRead`.

@@ -22,7 +22,7 @@ A folder that is *ahead* of a complete archive proves that the archive has lost 
 |---|---|
 | The trial | It begins each group at a follower's note, which has the op, the hash and what the group has heard of others. A note that does not lead to the plan's end is passed over. The trial only avoids a refusal after the seal, so a wrong note can cost no more than that. |
 | The build | It applies the last seconds' entries. |
-| The first upload | A checkpoint that calls wait for borrows the files that the old history's last checkpoint has. The next regular one uploads its own, and the old history expires only when no kept checkpoint borrows. This helps every restore [to the end](../../bugs/restore/new-history-borrows-a-damaged-part.md). |
+| The first upload | A checkpoint that calls wait for borrows the files that the old history's last checkpoint has. Only files that were [read and found sound](../../bugs/restore/standby-borrows-a-damaged-part.md) are borrowed. Another checkpoint follows at once with its own, and the old history expires only when no kept checkpoint borrows. |
 
 We first meant only the first checkpoint to borrow. But a gap in the next half hour would then hold calls for a whole upload, so bridges go on sharing what is borrowed.
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.layout.HistoryManifest.Description;
+import dev.semel.backup.layout.Loans;
 import dev.semel.backup.layout.Retention;
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.MemoryStore;
@@ -40,6 +42,16 @@ class BorrowingTest {
   void archiveTheFirstHistory() throws IOException {
     upload(FIRST, List.of(), "old", "kept");
     uploaded.clear();
+  }
+
+  @Test
+  void aCheckpointThatBorrowsIsReplacedAtTheSameOp() throws IOException {
+    upload(SECOND, List.of(FIRST), "old", "kept");
+    objects.objects().keySet().removeIf(name -> name.contains(FIRST) && name.contains("/parts/"));
+    op--;
+    upload(SECOND, List.of(), "old", "kept");
+
+    assertThat(latestOf(SECOND)).containsExactly("old", "kept");
   }
 
   @Test
@@ -116,6 +128,11 @@ class BorrowingTest {
           @Override
           public void close() {}
         };
-    archive.history(history).checkpoints(0).upload(snapshot, op, 1, ancestors);
+    Loans loans = new Loans(archive.vault(), "loans/" + op + "-" + ancestors.size());
+    if (!ancestors.isEmpty()) {
+      ArchivedHistory lender = archive.history(ancestors.getLast());
+      loans.offer(0, lender, lender.checkpoints(0).series().latest().parts());
+    }
+    archive.history(history).checkpoints(0).upload(snapshot, op, 1, loans.of(0));
   }
 }

@@ -42,7 +42,7 @@ final class ArchiveSetup {
         CHECKPOINT_BYTES,
         new NodeDescriber(archive, backup.url(), options, declared),
         history -> Planner.ancestorsOf(history, archive),
-        history -> Planner.lendersOf(history, archive),
+        history -> Planner.loansOf(history, archive),
         Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory()));
   }
 

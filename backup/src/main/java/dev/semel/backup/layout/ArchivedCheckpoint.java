@@ -37,6 +37,10 @@ public record ArchivedCheckpoint(
     return parts.stream().anyMatch(Part::isBorrowed);
   }
 
+  ArchivedCheckpoint withParts(List<Part> others) {
+    return new ArchivedCheckpoint(number, checkpoint, wallMillis, waitsFromOp, others);
+  }
+
   public long op() {
     return checkpoint.op();
   }

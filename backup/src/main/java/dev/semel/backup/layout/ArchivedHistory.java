@@ -248,6 +248,10 @@ public final class ArchivedHistory {
     return vault.find(folder + "/expired") != null || index.list(folder).equals(List.of("sealed"));
   }
 
+  public String name() {
+    return folder.substring(folder.lastIndexOf('/') + 1);
+  }
+
   /** Whether {@link #seal} has begun. */
   public boolean isSealed() throws IOException {
     return vault.find(folder + "/sealed") != null;

@@ -73,20 +73,23 @@ public final class CheckpointShelf {
   /**
    * The same for a checkpoint that calls wait for, which may borrow.
    *
-   * @param ancestors the sealed histories that have led to this one, oldest first. If there are
-   *     none, the checkpoint has only parts of its own history.
+   * @param loans see {@link Loans}. If there are none, the checkpoint has only parts of its own
+   *     history, and takes the place of one at the same op that borrows.
    */
   public ArchivedCheckpoint upload(
-      StateStore.Snapshot snapshot, long wallMillis, long waitsFromOp, List<String> ancestors)
+      StateStore.Snapshot snapshot, long wallMillis, long waitsFromOp, List<Part> loans)
       throws IOException {
     ArchivedCheckpoint previous = series.latest();
-    if (previous != null && previous.op() >= snapshot.checkpoint().op()) {
+    long op = snapshot.checkpoint().op();
+    if (previous != null
+        && (previous.op() > op
+            || (previous.op() == op && !(previous.borrows() && loans.isEmpty())))) {
       return previous;
     }
     long number = previous == null ? 1 : previous.number() + 1;
     Map<String, Part> shared = new HashMap<>();
-    for (Part part : presentOf(previous == null ? lentBy(ancestors) : previous.parts())) {
-      if (!part.isBorrowed() || !ancestors.isEmpty()) {
+    for (Part part : presentOf(previous == null ? loans : previous.parts())) {
+      if (!part.isBorrowed() || !loans.isEmpty()) {
         shared.put(part.digest(), part);
       }
     }
@@ -110,22 +113,6 @@ public final class CheckpointShelf {
     ArchivedCheckpoint made =
         new ArchivedCheckpoint(number, snapshot.checkpoint(), wallMillis, waitsFromOp, parts);
     return publish(made, previous);
-  }
-
-  /** The parts of the latest checkpoint among those histories. No pruning of theirs takes them. */
-  private List<Part> lentBy(List<String> ancestors) throws IOException {
-    for (String history : ancestors.reversed()) {
-      try {
-        ArchivedCheckpoint latest =
-            new CheckpointShelf(vault, folderOf(history), group, false).series.latest();
-        if (latest != null) {
-          return latest.parts().stream().map(part -> part.lentBy(history)).toList();
-        }
-      } catch (BadArchive damaged) {
-        break; // It would only have saved time.
-      }
-    }
-    return List.of();
   }
 
   /** Storage that is put back during an upload loses parts. */
@@ -192,7 +179,7 @@ public final class CheckpointShelf {
     }
   }
 
-  private String nameOf(Part part) {
+  public String nameOf(Part part) {
     return folderOf(part) + "/" + part.digest();
   }
 

@@ -31,6 +31,7 @@ public final class ArchiveSummary {
    * The times are absent if there is a fault, or if a group has no checkpoint.
    *
    * @param shortfall why a restore to its end would count as incomplete
+   * @param borrowingGroups how many latest checkpoints need files of an earlier history
    */
   private record Summary(
       String history,
@@ -39,11 +40,12 @@ public final class ArchiveSummary {
       @Nullable String latest,
       long checkpointBytes,
       List<Integer> incompleteGroups,
+      long borrowingGroups,
       @Nullable String copyOf,
       @Nullable String shortfall,
       @Nullable String fault) {
     Summary(String history, boolean sealed, @Nullable String shortfall, @Nullable String fault) {
-      this(history, sealed, null, null, 0, List.of(), null, shortfall, fault);
+      this(history, sealed, null, null, 0, List.of(), 0, null, shortfall, fault);
     }
 
     String verdict() {
@@ -60,6 +62,9 @@ public final class ArchiveSummary {
         return sealed
             ? "replaced before its first upload ended"
             : "its nodes have uploaded nothing yet";
+      } else if (borrowingGroups > 0) {
+        return "%d groups rest on files of an earlier history%s"
+            .formatted(borrowingGroups, sealed ? "" : ", until their own are uploaded");
       }
       return "complete";
     }
@@ -120,7 +125,12 @@ public final class ArchiveSummary {
       return 1;
     }
     return all.stream()
-            .allMatch(it -> it.sealed() || (it.shortfall() == null && it.latest() != null))
+            .allMatch(
+                it ->
+                    it.sealed()
+                        || (it.shortfall() == null
+                            && it.latest() != null
+                            && it.borrowingGroups() == 0))
         ? 0
         : 3;
   }
@@ -164,6 +174,7 @@ public final class ArchiveSummary {
           Instant.ofEpochMilli(latest).toString(),
           bytes,
           incomplete,
+          ends.stream().filter(it -> it.latest().borrows()).count(),
           archive.isAt(written, url) ? null : written,
           shortfall,
           null);

@@ -8,7 +8,6 @@ import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.layout.Retention;
-import dev.semel.backup.store.BadArchive;
 import dev.semel.base.Interval;
 import dev.semel.format.Attachment;
 import dev.semel.format.FeatureLevel;
@@ -63,7 +62,8 @@ final class ArchiveUpkeep {
    *
    * @param notedOps the ops up to which notes say that objects may have been lost
    */
-  private record Latest(Reached reached, long wallMillis, long uploadedBytes, List<Long> notedOps) {
+  private record Latest(
+      Reached reached, long wallMillis, long uploadedBytes, boolean borrows, List<Long> notedOps) {
     static Latest of(int group, ArchivedCheckpoint stored, List<Long> notedOps) {
       return new Latest(
           new Reached(
@@ -73,6 +73,7 @@ final class ArchiveUpkeep {
               .filter(part -> part.owner() == stored.number() && !part.isBorrowed())
               .mapToLong(ArchivedCheckpoint.Part::bytes)
               .sum(),
+          stored.borrows(),
           notedOps);
     }
   }
@@ -163,30 +164,29 @@ final class ArchiveUpkeep {
     return HexFormat.of().toHexDigits(cluster.id, 12);
   }
 
-  /** A damaged plan must not hold up a checkpoint. */
-  private List<String> lenders() throws IOException {
-    try {
-      return ports.lenders().before(historyName());
-    } catch (BadArchive damaged) {
-      return List.of();
-    }
-  }
-
   /** A large checkpoint waits for as much log, so checkpoints at most double what is uploaded. */
   private boolean isDue(Candidate candidate, @Nullable Latest last) {
     if (last == null || candidate.neededOp() >= 0) {
       return last == null || last.reached().op() < candidate.neededOp();
     }
     long ops = candidate.op() - last.reached().op();
-    return last.notedOps().stream().anyMatch(op -> last.reached().op() < op && op <= candidate.op())
+    return last.borrows()
+        || last.notedOps().stream().anyMatch(op -> last.reached().op() < op && op <= candidate.op())
         || ops * candidate.bytesAnOp() >= Math.max(ports.checkpointBytes(), last.uploadedBytes())
         || (ops > 0
             && candidate.wallMillis() != AgreedTime.UNKNOWN
             && Math.abs(candidate.wallMillis() - last.wallMillis()) >= periodMillis);
   }
 
+  /** What replaces borrowed parts is a whole group, so it leaves room for what calls wait for. */
+  private boolean hasRoomFor(Candidate candidate) {
+    Latest last = latest.get(candidate.group());
+    boolean isWhole = candidate.neededOp() < 0 && last != null && last.borrows();
+    return uploading.size() < (isWhole ? 1 : UPLOADS_AT_ONCE);
+  }
+
   private void startUploads(KnownArchive archive) {
-    while (uploading.size() < UPLOADS_AT_ONCE && !waiting.isEmpty()) {
+    while (!waiting.isEmpty() && hasRoomFor(waiting.firstEntry().getValue())) {
       Candidate candidate = waiting.pollFirstEntry().getValue();
       int group = candidate.group();
       Runnable next =
@@ -200,7 +200,11 @@ final class ArchiveUpkeep {
             stored -> {
               uploadError = null;
               stored.filter(_ -> archive.equals(latestIn)).ifPresent(it -> latest.put(group, it));
-              stored.ifPresent(it -> archive.learn(it.reached()));
+              stored.ifPresent(
+                  it -> {
+                    archive.learnParts(group, it.reached().object(), it.borrows());
+                    archive.learn(it.reached());
+                  });
               next.run();
             },
             failure -> {
@@ -258,7 +262,7 @@ final class ArchiveUpkeep {
           && !attachment.allowsCheckpoint(known.id, known.origins, view)) {
         return last;
       }
-      // Calls wait for a bridge, so it borrows. The next regular checkpoint uploads its own parts.
+      // Calls wait for a bridge, so it borrows. Its primary then asks for one that does not.
       boolean mayBorrow =
           candidate.neededOp() >= 0 && metadata.featureLevel() >= FeatureLevel.FEWER_CHOICES;
       return Optional.of(
@@ -268,7 +272,7 @@ final class ArchiveUpkeep {
                   snapshot,
                   Math.max(candidate.wallMillis(), metadata.time().wallMillis()),
                   attachment.waitsFromOp(cluster.id, known.id, known.origins),
-                  mayBorrow ? lenders() : List.of()),
+                  mayBorrow ? ports.loans().apply(historyName()).of(group) : List.of()),
               notedOps));
     }
   }

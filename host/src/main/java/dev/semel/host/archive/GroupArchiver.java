@@ -2,6 +2,7 @@ package dev.semel.host.archive;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.Mark;
 import dev.semel.base.Interval;
 import dev.semel.engine.GroupEngine;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>In each view a primary first reads the archive, and compares it with its log. It then offers
  * its committed entries from where the archive is known to end. If those have left its memory, it
  * goes on from the oldest that it has, and bridges the gap with a checkpoint. So an outage of any
- * length holds on to no log.
+ * length holds on to no log. A checkpoint that has borrowed parts is followed at once by one that
+ * borrows none.
  */
 public final class GroupArchiver {
   private static final int FULL_OFFER_BYTES = 2 << 20;
@@ -146,6 +148,10 @@ public final class GroupArchiver {
 
   private void onRead(KnownArchive known, long view, ArchiveReader.Ends ends) {
     if (known.equals(archive) && view == replica.view() && replica.primaryRole() != null) {
+      ArchivedCheckpoint latest = ends.checkpoint();
+      if (latest != null) {
+        known.learnParts(group, latest.number(), latest.borrows());
+      }
       comparison = LogComparison.of(ends, log);
       onStored.run();
     }
@@ -225,12 +231,13 @@ public final class GroupArchiver {
       offered = null;
     }
     boolean joined = reached.op() >= gapOp;
-    if (!joined && log.checkpoint().op() >= gapOp && bridges.take(tasks.nanos())) {
+    if ((joined ? !known.ownsParts(group) : log.checkpoint().op() >= gapOp)
+        && bridges.take(tasks.nanos())) {
       archiver.consider(
           new ArchiveUpkeep.Candidate(
               group,
               log.checkpoint().op(),
-              gapOp,
+              joined ? -1 : gapOp,
               replica.view(),
               0,
               archiver.agreedMillis(replica.members())),
@@ -311,7 +318,13 @@ public final class GroupArchiver {
     return offered == null
         && progress.archivedOp() >= Math.max(gapOp, engine.decidedOp())
         && (!attachment.holdsEffects() || attachment.names(progress.archive(), progress.origins()))
-        && state(attachment, progress) != State.ATTACHING;
+        && state(attachment, progress) != State.ATTACHING
+        && !borrows();
+  }
+
+  private boolean borrows() {
+    KnownArchive known = known();
+    return known != null && comparison != null && !known.ownsParts(group);
   }
 
   /** Takes back this replica's offer, as it must when its view has ended. */
@@ -404,7 +417,10 @@ public final class GroupArchiver {
     } else if (attachment.mode() == Attachment.Mode.FORKED && attachment.op() <= log.commit()) {
       return State.FORKED;
     }
-    return progress.stalled() || progress.archivedOp() < gapOp ? State.HELD : State.ATTACHED;
+    if (progress.stalled() || progress.archivedOp() < gapOp) {
+      return State.HELD;
+    }
+    return borrows() ? State.BORROWING : State.ATTACHED;
   }
 
   /** Whether the archive is proved to hold this log, and not one that the group has lost. */

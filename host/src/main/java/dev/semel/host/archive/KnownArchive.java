@@ -5,6 +5,7 @@ import dev.semel.host.wire.ArchiveNews.Reached;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,11 @@ final class KnownArchive {
 
   private final AtomicReferenceArray<Reached> reached;
 
+  /**
+   * By group, twice the number of the latest checkpoint that was read, and 1 if it borrows none.
+   */
+  private final AtomicLongArray latestParts;
+
   /** The last segment of this node's that it has relied on. */
   volatile Segment lastSegment = new Segment(0, 0);
 
@@ -48,6 +54,7 @@ final class KnownArchive {
   KnownArchive(long id, long fingerprint, int groups) {
     this.id = id;
     this.fingerprint = fingerprint;
+    latestParts = new AtomicLongArray(groups);
     reached =
         new AtomicReferenceArray<>(
             IntStream.range(0, groups)
@@ -69,6 +76,16 @@ final class KnownArchive {
     if (news.group() < reached.length() && news.op() > of(news.group()).op()) {
       reached.set(news.group(), news);
     }
+  }
+
+  /** From any thread. */
+  void learnParts(int group, long checkpoint, boolean borrows) {
+    latestParts.accumulateAndGet(group, 2 * checkpoint + (borrows ? 0 : 1), Math::max);
+  }
+
+  /** Whether the group is known to have a checkpoint that borrows nothing. No later one does. */
+  boolean ownsParts(int group) {
+    return latestParts.get(group) % 2 == 1;
   }
 
   /** A mark has 0 where no checkpoint was known. */

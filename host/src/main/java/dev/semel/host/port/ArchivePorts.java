@@ -3,17 +3,19 @@ package dev.semel.host.port;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.backup.layout.Loans;
 import dev.semel.format.Deployment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * A node's archive, and how it is used.
  *
  * @param checkpointBytes a group's checkpoint is uploaded after at least this much log
- * @param lenders those of the ancestors whose parts a checkpoint may borrow
+ * @param loans by history, the parts that its first checkpoints may borrow
  * @param workers may block on the store for any time, and so give each task a thread at once
  */
 public record ArchivePorts(
@@ -24,7 +26,7 @@ public record ArchivePorts(
     long checkpointBytes,
     Describer describer,
     Ancestry ancestry,
-    Ancestry lenders,
+    Function<String, Loans> loans,
     Executor workers) {
   /** Names the histories that restores have led from to this one, oldest first. */
   public interface Ancestry {

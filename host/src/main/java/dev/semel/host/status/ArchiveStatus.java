@@ -96,7 +96,11 @@ public record ArchiveStatus(
     /** Its effects wait for an archive that this node, or another member, does not have. */
     ELSEWHERE,
     /** The archive holds entries that its log has lost, so it serves no client. */
-    FORKED
+    FORKED,
+    /**
+     * As {@link #ATTACHED}, but its checkpoint still needs files of the history before a restore.
+     */
+    BORROWING
   }
 
   /** How a group stands that is led here. */
@@ -179,6 +183,8 @@ public record ArchiveStatus(
                 case ATTACHED, UNGATED -> "";
                 case ATTACHING ->
                     "%d groups have no complete backup until their first upload ends, and every node has the same archive";
+                case BORROWING ->
+                    "%d groups have no complete backup of their own yet, and rest on files of the cluster that they were restored from; their own are being uploaded";
                 case DETACHED ->
                     url == null
                         ? ""

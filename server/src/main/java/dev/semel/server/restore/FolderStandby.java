@@ -121,11 +121,18 @@ public final class FolderStandby {
           if (next != null) {
             return next;
           } else if (follower == null) {
-            follower = new Follower(archived, ownGroups(archived), rows, workers, readers);
+            follower =
+                new Follower(
+                    archived,
+                    ownGroups(archived),
+                    archive.standby(history).latest(node.id()),
+                    rows,
+                    workers,
+                    readers);
           }
           Follower.Round round = follower.follow(System.currentTimeMillis());
           archive.standby(history).put(node.id(), round.note());
-          say(describe(round.behind()));
+          say(describe(round.behind()) + describeDamage(round.damaged()));
         } catch (IOException failure) {
           rows.flush(); // This throws if the failure was the disk's.
           say("The archive fails, and is tried again: " + failure.getMessage());
@@ -172,6 +179,13 @@ public final class FolderStandby {
                 "Groups %s wait for a later checkpoint. Of group %d: %s"
                     .formatted(behind.keySet(), it.getKey(), it.getValue()))
         .orElse("The standby is current");
+  }
+
+  private static String describeDamage(Map<Integer, String> damaged) {
+    return damaged.isEmpty()
+        ? ""
+        : ". The archive's latest checkpoints of groups %s are damaged, so only this standby can restore them: %s"
+            .formatted(damaged.keySet(), damaged.values().iterator().next());
   }
 
   private void say(String line) {

@@ -10,15 +10,18 @@ import dev.semel.backup.read.LogPoint;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one node's groups near the end of an archived history. None of its choices bears on safety:
- * a {@link StoreBuilder} keeps a group only at the very op and hash that its plan names. See
+ * Keeps one node's groups near the end of an archived history. None of its choices bears on the
+ * rows: a {@link StoreBuilder} keeps a group only at the very op and hash that its plan names. See
  * journal/decisions/restore/standby.md.
  */
 public final class Follower {
@@ -26,21 +29,32 @@ public final class Follower {
    * What a round has come to.
    *
    * @param behind why each group is not at the archive's end
+   * @param damaged what is wrong with each group's latest checkpoint
    */
-  public record Round(StandbyNote note, Map<Integer, String> behind) {}
+  public record Round(
+      StandbyNote note, Map<Integer, String> behind, Map<Integer, String> damaged) {}
+
+  /** So many groups' checkpoints are checked in a round. Each takes about five requests. */
+  private static final int CHECKS_A_ROUND = 4;
 
   private final ArchivedHistory history;
   private final StateStore store;
   private final Executor workers;
   private final FollowedGroups stored;
   private final List<Group> groups;
+  private final ArrayDeque<Group> checkOrder;
   private boolean hasBegun;
   private long currentMillis;
 
-  /** The workers write to the store, and the readers wait for the archive. */
+  /**
+   * The workers write to the store, and the readers wait for the archive.
+   *
+   * @param earlier this node's last note of the history
+   */
   public Follower(
       ArchivedHistory history,
       List<Integer> numbers,
+      @Nullable StandbyNote earlier,
       StateStore store,
       Executor workers,
       Executor readers) {
@@ -49,7 +63,18 @@ public final class Follower {
     this.store = store;
     this.workers = workers;
     stored = new FollowedGroups(store, workers, readers);
-    groups = numbers.stream().map(Group::new).toList();
+    groups =
+        numbers.stream()
+            .map(
+                it ->
+                    new Group(
+                        it,
+                        new PartChecks(
+                            it,
+                            history.checkpoints(it),
+                            earlier == null ? null : earlier.checkedOf(it))))
+            .toList();
+    checkOrder = new ArrayDeque<>(groups);
   }
 
   /** Stores what the archive holds now. Returns once that is durable. */
@@ -71,9 +96,15 @@ public final class Follower {
     stored.advance(reader, throughOps);
     store.flush();
     hasBegun = true;
+    checkCheckpoints();
 
     Map<Integer, String> behind = new TreeMap<>();
+    Map<Integer, String> damaged = new TreeMap<>();
     for (Group group : groups) {
+      String damage = group.checks.damage();
+      if (damage != null) {
+        damaged.put(group.number, damage);
+      }
       if (!group.review(reader.markedEnd(group.number))) {
         behind.put(group.number, group.trouble);
       }
@@ -89,13 +120,27 @@ public final class Follower {
                     it ->
                         HeardOps.positionOf(
                             it.number, stored.pointOf(it.number), store.rows(it.number), count))
-                .toList()),
-        behind);
+                .toList(),
+            groups.stream().map(it -> it.checks.checked()).filter(Objects::nonNull).toList()),
+        behind,
+        damaged);
+  }
+
+  private void checkCheckpoints() throws IOException {
+    List<Group> next = new ArrayList<>();
+    while (next.size() < CHECKS_A_ROUND && !checkOrder.isEmpty()) {
+      next.add(checkOrder.remove());
+    }
+    checkOrder.addAll(next);
+    if (!history.isSealed()) {
+      IoTasks.forEach(next, it -> it.checks.check(), workers);
+    }
   }
 
   /** One worker at a time has it. */
   private final class Group {
     final int number;
+    final PartChecks checks;
     boolean needsCheckpoint;
     String trouble = "the archive has no checkpoint of it yet";
 
@@ -105,8 +150,9 @@ public final class Follower {
     /** Where the last round has left it short of the end. */
     @Nullable LogPoint stoppedAt;
 
-    Group(int number) {
+    Group(int number, PartChecks checks) {
       this.number = number;
+      this.checks = checks;
     }
 
     void installIfNeeded() throws IOException {
@@ -133,6 +179,7 @@ public final class Follower {
         throw fault;
       }
       tried = latest;
+      checks.onRead(latest);
       needsCheckpoint = false;
       stoppedAt = null;
     }

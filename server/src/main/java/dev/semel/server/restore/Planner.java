@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.backup.layout.Loans;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.store.Vault;
 import dev.semel.format.FeatureLevel;
@@ -181,17 +182,9 @@ public final class Planner {
     return Stream.iterate(parents.get(history), Objects::nonNull, parents::get).toList().reversed();
   }
 
-  /**
-   * Those from which its first checkpoints may borrow. A restore to an earlier time has not read
-   * their latest parts, and may have been chosen because one is damaged.
-   */
-  public static List<String> lendersOf(String history, Archive archive) throws IOException {
-    List<String> ancestors = ancestorsOf(history, archive);
-    RestorePlan plan =
-        ancestors.isEmpty()
-            ? null
-            : RestorePlan.find(archive.vault(), RestorePlan.successorOf(ancestors.getLast()));
-    return plan == null || plan.hasLedger() ? List.of() : ancestors;
+  /** The parts that the history's restore has read, and its first checkpoint may borrow. */
+  public static Loans loansOf(String history, Archive archive) {
+    return new Loans(archive.vault(), RestorePlan.loansOf(history));
   }
 
   boolean takesOver() {

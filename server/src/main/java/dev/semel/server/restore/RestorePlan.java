@@ -183,6 +183,10 @@ public record RestorePlan(
     return startsOf(history) + "/" + group;
   }
 
+  static String loansOf(String history) {
+    return folderOf(history) + "/loans";
+  }
+
   /** The object by which one folder takes a node's disk identity, which no second one may get. */
   String claimOf(int node) {
     return folderOf(map.cluster()) + "/nodes/" + node;

@@ -6,8 +6,12 @@ import static java.util.stream.Collectors.toList;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.ArchivedCheckpoint.Part;
+import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.Loans;
 import dev.semel.backup.layout.Origins;
+import dev.semel.backup.layout.StandbyNote;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.read.IoTasks;
@@ -60,6 +64,7 @@ public final class StoreBuilder {
 
   private final Archive archive;
   private final RestorePlan plan;
+  private final int node;
   private final StateStore store;
   private final Executor workers;
   private final Executor readers;
@@ -88,13 +93,14 @@ public final class StoreBuilder {
       Executor readers,
       Consumer<Finding> findings)
       throws IOException {
-    this(archive, plan, groupsOf(node, plan), false, store, workers, readers, findings);
+    this(archive, plan, node, groupsOf(node, plan), false, store, workers, readers, findings);
   }
 
   /** A trial writes nothing to the archive. */
   StoreBuilder(
       Archive archive,
       RestorePlan plan,
+      int node,
       List<Integer> numbers,
       boolean isTrial,
       StateStore store,
@@ -107,6 +113,7 @@ public final class StoreBuilder {
         new ClockLeads(Objects.requireNonNullElse(plan.request().atMillis(), Long.MAX_VALUE));
     this.archive = archive;
     this.plan = plan;
+    this.node = node;
     this.store = store;
     this.workers = workers;
     this.readers = readers;
@@ -362,6 +369,10 @@ public final class StoreBuilder {
 
     boolean isInSource = true;
     boolean isKept;
+
+    /** The parts of the source's checkpoint that it was built from. */
+    List<Part> installed = List.of();
+
     GroupRestore.@Nullable Result result;
 
     Group(int number, Attachment attachment) throws IOException {
@@ -424,7 +435,9 @@ public final class StoreBuilder {
           throw new BadArchive(
               "group %d has no checkpoint that is old enough; name a later time".formatted(number));
         }
-        load(number, shelf, shelf.series().get(next--));
+        ArchivedCheckpoint checkpoint = shelf.series().get(next--);
+        load(number, shelf, checkpoint);
+        installed = checkpoint.parts();
       } while (metadata().time().hybrid() > lastHybrid);
     }
 
@@ -495,7 +508,16 @@ public final class StoreBuilder {
           new GroupChanges(List.of(), List.of(), metadata.watermarkSeconds()));
       if (isSealed) {
         archive.vault().put(RestorePlan.startOf(plan.map().cluster(), number), metadata.encode());
+        ArchivedHistory source = archive.history(planned.source().history());
+        new Loans(archive.vault(), RestorePlan.loansOf(plan.map().cluster()))
+            .offer(number, source, isKept ? readByFollower(source) : installed);
       }
+    }
+
+    private List<Part> readByFollower(ArchivedHistory source) throws IOException {
+      StandbyNote note = archive.standby(source.name()).latest(node);
+      StandbyNote.Checked checked = note == null ? null : note.checkedOf(number);
+      return checked == null ? List.of() : checked.partsOn(source.checkpoints(number));
     }
 
     private void apply(List<Entry> entries) {

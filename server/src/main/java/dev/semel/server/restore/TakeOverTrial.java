@@ -66,7 +66,8 @@ public record TakeOverTrial(
           stores.lend(
               plan,
               store ->
-                  new StoreBuilder(archive, plan, groups, true, store, workers, readers, _ -> {})
+                  new StoreBuilder(
+                          archive, plan, node, groups, true, store, workers, readers, _ -> {})
                       .build());
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedCheckpoint.Part;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.Mark;
@@ -214,16 +215,62 @@ class FollowerTest {
 
   /** An earlier time is the way around a damaged part, which the next history must not take up. */
   @Test
-  void onlyARestoreToTheEndBorrows() throws Exception {
+  void aRestoreLendsOnlyThePartsThatItHasRead() throws Exception {
     archive(1, decide(1, 10));
+    archive(1, decide(1, 20));
+    checkpoint(1, 20);
     Runnable putBack = snapshot();
-    assertThat(Planner.lendersOf(takeOver(null, Trust.AS_FOUND).history(), archive))
-        .containsExactly(HISTORY);
+    assertThat(loansAfter(takeOver(null, Trust.AS_FOUND))).containsAll(newestDigests());
 
     putBack.run();
     Folders.delete(folder.resolve("standby"));
-    assertThat(Planner.lendersOf(takeOver(START + 15_000, Trust.AS_FOUND).history(), archive))
-        .isEmpty();
+    assertThat(loansAfter(takeOver(START + 15_000, Trust.AS_FOUND)))
+        .doesNotContainAnyElementsOf(newestDigests());
+  }
+
+  @Test
+  void aStandbyLendsOnlyThePartsThatItsFollowerHasRead() throws Exception {
+    follow(1);
+    archive(1, decide(1, 10));
+    checkpoint(1);
+    Runnable putBack = snapshot();
+    assertThat(loansAfter(takeOver(null, Trust.AS_FOUND)))
+        .doesNotContainAnyElementsOf(newestDigests());
+
+    putBack.run();
+    Folders.delete(folder.resolve("standby"));
+    follow(1);
+    assertThat(loansAfter(takeOver(null, Trust.AS_FOUND))).containsAll(newestDigests());
+  }
+
+  @Test
+  void aPartThatDecaysAfterItWasReadIsFoundAndNotLent() throws Exception {
+    archive(1, decide(1, 10));
+    checkpoint(1);
+    assertThat(follow(1).damaged()).isEmpty();
+    objects.objects().entrySet().stream()
+        .filter(it -> it.getKey().contains("/groups/1/parts/2/"))
+        .forEach(it -> it.getValue()[20] ^= 1);
+
+    assertThat(follow(4).damaged()).containsOnlyKeys(1);
+    FolderRestore.Result result = takeOver(null, Trust.AS_FOUND);
+    assertThat(result.keptGroups()).isEqualTo(2);
+    assertThat(loansAfter(result)).isEmpty();
+  }
+
+  private List<String> loansAfter(FolderRestore.Result result) throws IOException {
+    return Planner.loansOf(result.history(), archive).of(1).stream().map(Part::digest).toList();
+  }
+
+  /** The parts that were uploaded for the second checkpoint of group 1. */
+  private List<String> newestDigests() throws IOException {
+    List<String> digests =
+        history.checkpoints(1).series().get(2).parts().stream()
+            .filter(it -> it.owner() == 2)
+            .map(Part::digest)
+            .toList();
+    assertThat(digests).isNotEmpty();
+    return digests;
   }
 
   @Test
@@ -242,7 +289,13 @@ class FollowerTest {
       data.setFollowedHistory(HISTORY);
       try (StoreFolder store = StoreFolder.open(data.store(), BlockStore.Settings.DEFAULT, false)) {
         Follower follower =
-            new Follower(history, List.of(0, 1), store.store(), Runnable::run, Runnable::run);
+            new Follower(
+                history,
+                List.of(0, 1),
+                archive.standby(HISTORY).latest(1),
+                store.store(),
+                Runnable::run,
+                Runnable::run);
         for (int round = 1; round < rounds; round++) {
           var _ = follower.follow(START);
         }
@@ -302,10 +355,14 @@ class FollowerTest {
   }
 
   private void checkpoint(int group) throws IOException {
+    checkpoint(group, 0);
+  }
+
+  private void checkpoint(int group, int second) throws IOException {
     old.store().flush();
     try (StateStore.Snapshot snapshot =
         old.store().openSnapshot(group, StateStore.noInventory(), false)) {
-      history.checkpoints(group).upload(snapshot, START, 1);
+      history.checkpoints(group).upload(snapshot, START + 1000L * second, 1);
     }
   }
 

@@ -1,6 +1,9 @@
 package dev.semel.simulator.restore;
 
 import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedCheckpoint.Part;
+import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.StandbyNote;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.MemoryStore;
 import dev.semel.format.page.RecentEffects;
@@ -32,8 +35,10 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -58,6 +63,7 @@ public final class Standby implements Checker, TakeOverTrial.EmptyStores {
   private final List<NodeEntry> nodes;
   private final Supplier<String> latestHistory;
   private final Folder folder;
+  private final Set<String> read = new HashSet<>();
   private String history = Cluster.FIRST_HISTORY;
   private @Nullable Follower follower;
   private @Nullable String unfinished = "the standby has yet to follow";
@@ -107,11 +113,12 @@ public final class Standby implements Checker, TakeOverTrial.EmptyStores {
       List<List<Integer>> placement = Placement.first(nodes, shape.groups());
       follower =
           new Follower(
-              new Archive(storage.forCommands()).history(history),
+              new Archive(storage.forCommands(read::add)).history(history),
               IntStream.range(0, shape.groups())
                   .filter(group -> placement.get(group).contains(NODE))
                   .boxed()
                   .toList(),
+              notes.standby(history).latest(NODE),
               folder.store,
               Runnable::run,
               Runnable::run);
@@ -126,6 +133,7 @@ public final class Standby implements Checker, TakeOverTrial.EmptyStores {
     try {
       Follower.Round round = running.follow(nowMillis());
       notes.standby(history).put(NODE, round.note());
+      checkHasRead(round.note());
       unfinished = round.behind().isEmpty() ? null : "the standby lacks " + round.behind();
     } catch (BadArchive notBegunOrPutBack) {
       unfinished = String.valueOf(notBegunOrPutBack.getMessage());
@@ -144,6 +152,17 @@ public final class Standby implements Checker, TakeOverTrial.EmptyStores {
       }
     }
     folder.process.checkAlive();
+  }
+
+  private void checkHasRead(StandbyNote note) throws IOException {
+    for (StandbyNote.Checked checked : note.checked()) {
+      CheckpointShelf shelf = storage.direct().history(history).checkpoints(checked.group());
+      for (Part part : checked.partsOn(shelf)) {
+        if (!read.contains(shelf.nameOf(part))) {
+          throw new Violation("a standby lends only parts that it has read", part.toString());
+        }
+      }
+    }
   }
 
   private void compareDrill() throws IOException {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,35 @@ public final class FakeArchive {
   /** The archive as a command sees it: no request fails, but listings may lag. */
   public Vault forCommands() {
     return new Vault(listings.of(store), KEY);
+  }
+
+  /** The same, which reports the name of each object that is read. */
+  public Vault forCommands(Consumer<String> reads) {
+    ObjectStore seen = listings.of(store);
+    return new Vault(
+        new ObjectStore() {
+          @Override
+          public byte @Nullable [] get(String name) throws IOException {
+            reads.accept(name);
+            return seen.get(name);
+          }
+
+          @Override
+          public boolean putIfAbsent(String name, byte[] contents) throws IOException {
+            return seen.putIfAbsent(name, contents);
+          }
+
+          @Override
+          public List<String> list(String folder) throws IOException {
+            return seen.list(folder);
+          }
+
+          @Override
+          public void delete(String name) throws IOException {
+            seen.delete(name);
+          }
+        },
+        KEY);
   }
 
   /** The archive as it is, with no fault. */
@@ -173,7 +203,7 @@ public final class FakeArchive {
         checkpointBytes,
         (_, groups) -> new Description(direct().placeAt(URL), groups, Map.of(), Map.of(), Map.of()),
         history -> Planner.ancestorsOf(history, reached),
-        history -> Planner.lendersOf(history, reached),
+        history -> Planner.loansOf(history, reached),
         task ->
             world.after(
                 suffers(node, Trouble.SLOW)

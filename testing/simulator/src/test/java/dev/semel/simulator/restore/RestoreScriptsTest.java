@@ -2,7 +2,9 @@ package dev.semel.simulator.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.host.status.ArchiveStatus.State;
 import dev.semel.server.restore.Planner;
 import dev.semel.server.restore.RestorePlan;
 import dev.semel.server.restore.RestoreRequest;
@@ -38,6 +40,41 @@ class RestoreScriptsTest {
     }
 
     assertThat(run.histories()).hasSize(3);
+  }
+
+  @Test
+  void borrowedPartsAreReplacedUnaskedAndNoGroupCountsAsAttachedBefore() throws IOException {
+    for (long seed = 1; !borrowsAndReplaces(new World(seed, null)); seed++) {
+      assertThat(seed).as("only some seeds seal files that can be borrowed").isLessThan(20);
+    }
+  }
+
+  private static boolean borrowsAndReplaces(World world) throws IOException {
+    RestoreRun run = started(world);
+    run.loadCalmly(40);
+    run.pollFor(5_000);
+    run.takeOver(RestoreOptions.NONE, OldCluster.DESTROYED, Releases.Manner.CAREFUL);
+    run.start();
+    ArchivedHistory history = run.archive.direct().history(run.histories().getLast());
+    int groups = run.cluster().shape().groups();
+    boolean hasBorrowed = false;
+
+    for (long until = world.now() + 20 * World.SECOND; world.now() < until; world.step()) {
+      int own = 0;
+      for (int group = 0; group < groups; group++) {
+        ArchivedCheckpoint latest = history.checkpoints(group).series().latest();
+        hasBorrowed |= latest != null && latest.borrows();
+        own += latest != null && !latest.borrows() ? 1 : 0;
+      }
+      int attached = attachedGroups(run);
+      assertThat(attached).isLessThanOrEqualTo(own);
+      if (attached == groups) {
+        break;
+      }
+    }
+
+    assertThat(attachedGroups(run)).isEqualTo(groups);
+    return hasBorrowed;
   }
 
   @Test
@@ -210,6 +247,14 @@ class RestoreScriptsTest {
     Runnable mend = run.archive.suffer(FakeArchive.Trouble.DOWN, _ -> true);
     run.loadCalmly(60);
     return mend;
+  }
+
+  private static int attachedGroups(RestoreRun run) {
+    return run.cluster().machines().stream()
+        .map(Machine::process)
+        .filter(it -> it != null && it.host() != null)
+        .mapToInt(it -> it.host().archiveStatus().groups().getOrDefault(State.ATTACHED, 0))
+        .sum();
   }
 
   private static RestorePlan rewind(RestoreRun run, long atMillis, OldCluster fate) {
