@@ -227,6 +227,8 @@
             <!-- bin/node-jvm.options gives the reason for the last option. -->
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-SplitIfBlocks</argLine>
             <forkCount>${forks}</forkCount>
+            <!-- The longest classes, in cli's system package and SimulationTest, then start first. -->
+            <runOrder>reversealphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
