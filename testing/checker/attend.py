@@ -21,7 +21,7 @@ async def operator() -> None:
             await asyncio.sleep(plan["timeout"] + 0.5 + (rng.choice([0, 0, 5, 20]) if state["phase"] == "load" else 0))
             looked = now()
             status, _, found = await http(
-                "10.77.0.100", plan["services"][effect["destination"]], "GET", f"/lookup/{tag}", secure=False
+                "192.0.2.100", plan["services"][effect["destination"]], "GET", f"/lookup/{tag}", secure=False
             )
             if status != 200:
                 return

@@ -13,6 +13,7 @@ import sys
 import check_commands
 import check_effects
 import check_flows
+import check_market
 import check_nodes
 import check_thin
 from forge import forgeries
@@ -21,6 +22,10 @@ from records import Case, Json, load
 
 def judge(record: Json) -> Case:
     case = Case(record)
+    if case.plan["market"]:
+        check_nodes.judge(case)
+        check_market.judge(case)
+        return case
     calls = check_effects.judge(case, check_commands.judge(case))
     check_flows.judge(case)
     check_nodes.judge_waits(case, check_nodes.judge(case), calls, check_effects.judge_views(case))

@@ -24,7 +24,7 @@ class LostAttempts:
         for at, event in enumerate(case.faults):
             if event["e"] == "begin" and event["kind"] in ("service-kill", "service-pause"):
                 names, end = [event["service"]], {"e": "end", "kind": event["kind"]}
-            elif event["e"] == "rules" and any("10.77.0.100" in rule for rule in event["rules"]):
+            elif event["e"] == "rules" and any("192.0.2.100" in rule for rule in event["rules"]):
                 names, end = case.plan["services"], {"e": "unrules", "node": event["node"]}
             else:
                 continue

@@ -18,6 +18,7 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from records import MARKET_PORT
 from settings import (
     HERE,
     KINDS,
@@ -107,9 +108,9 @@ def build_jar(number: int) -> object:
 def get(node: int, path: str, method: str = "GET") -> Any:
     context = ssl.create_default_context(cafile=folder / "certs/ca.pem") if plan["tls"] else None
     connection = (
-        http.client.HTTPSConnection(f"10.77.0.{node}", PORT, timeout=2, context=context)
+        http.client.HTTPSConnection(f"192.0.2.{node}", PORT, timeout=2, context=context)
         if context
-        else http.client.HTTPConnection(f"10.77.0.{node}", PORT, timeout=2)
+        else http.client.HTTPConnection(f"192.0.2.{node}", PORT, timeout=2)
     )
     try:
         connection.request(
@@ -135,22 +136,28 @@ def write_cluster_file(listed: list[int], file: str = "cluster.toml") -> None:
         + '[security]\ndirectory = "certs"\n' * plan["tls"]
     )
     text += "".join(
-        f'[[nodes]]\nid = {node}\nhttp = "10.77.0.{node}:{PORT}"\npeer = "10.77.0.{node}:{PORT + 1}"\nwebhooks = "10.77.0.{node}:{PORT + 2}"\n'
+        f'[[nodes]]\nid = {node}\nhttp = "192.0.2.{node}:{PORT}"\npeer = "192.0.2.{node}:{PORT + 1}"\nwebhooks = "192.0.2.{node}:{PORT + 2}"\n'
         + f'zone = "{zone_of(node)}"\n' * options.zones
         for node in listed
     )
     text += (
-        f'[remote.flow]\nurl = "http://10.77.0.100:{WORKER_PORT}"\ntoken = "{"t0ken-f0r-a-test" * 2}"\n'
+        f'[remote.flow]\nurl = "http://192.0.2.100:{WORKER_PORT}"\ntoken = "{"t0ken-f0r-a-test" * 2}"\n'
         * options.worker
     )
-    text += '[webhooks.hook]\nscheme = "standard-webhooks"\nsecret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="\napp = "flow"\ncommand = "do"\nkey = "{key}"\n'
+    text += '[webhooks.hook]\nscheme = "standard-webhooks"\nsecret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="\n'
+    if options.market:
+        text += 'app = "market"\ncommand = "scan"\nkey = "{order}"\n[settings.market]\npatience = "4s"\n'
+        for name in "psp", "courier", "bus":
+            text += f'[destinations.{name}]\nkind = "idempotency-key"\nprovider = "http-status"\nkey-lifetime = "24h"\nurl = "http://192.0.2.100:{MARKET_PORT}"\ntimeout = "{plan["timeout"]}s"\n'
+    else:
+        text += 'app = "flow"\ncommand = "do"\nkey = "{key}"\n'
     text += (
         f'[backup]\nurl = "{disk("archive")}/archive"\nkey = "{"k3y-f0r-a-test-0nly-" * 2}"\nstable-names = {plan["stable"]}\n'
         * plan["backup"]
     )
     for name, kind in KINDS.items():
         h2 = plan["h2"] and (name != "once" or options.seed % 3 == 0)
-        text += f'[destinations.{name}]\nkind = "{kind}"\nurl = "http://10.77.0.100:{plan["services"][name] + 10 * h2}"\nhttp = "{2 if h2 else 1.1}"\ntimeout = "{plan["timeout"]}s"\n'
+        text += f'[destinations.{name}]\nkind = "{kind}"\nurl = "http://192.0.2.100:{plan["services"][name] + 10 * h2}"\nhttp = "{2 if h2 else 1.1}"\ntimeout = "{plan["timeout"]}s"\n'
         text += f"calls-per-second = {options.cps}\n" * (name in plan["rates"])
         text += 'provider = "http-status"\n' * (kind != "fenced")
         text += f'key-lifetime = "{plan["key_seconds"]}s"\n' * (name == "keyed") + 'probe-path = "/health"\n' * (
@@ -189,7 +196,7 @@ def provide(node: int) -> None:
         "-ec",
         f"ip link add v{node} type veth peer name eth0 netns {spaces[node].pid}; ip link set v{node} master br0 up",
     )
-    sh(*inside(node), "sh", "-ec", f"ip addr add 10.77.0.{node}/24 dev eth0; ip link set eth0 up; ip link set lo up")
+    sh(*inside(node), "sh", "-ec", f"ip addr add 192.0.2.{node}/24 dev eth0; ip link set eth0 up; ip link set lo up")
     make_disk(node, "data", 20000)
     (folder / f"clock-{node}").write_bytes(bytes(8))
 
@@ -281,7 +288,7 @@ def firewall(node: int, owner: str, lines: Rules) -> None:
 
 
 def addresses(some: Iterable[int]) -> str:
-    return "{ " + ", ".join(f"10.77.0.{each}" for each in some) + " }"
+    return "{ " + ", ".join(f"192.0.2.{each}" for each in some) + " }"
 
 
 def cut(node: int, others: Iterable[int], verdict: str = "drop") -> Rules:

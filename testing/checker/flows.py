@@ -114,7 +114,7 @@ async def deliver(root: Json, forged: bool = False, seconds: float | None = None
         hmac.digest(SECRET + b"x" * forged, f"{root['id']}.{stamp}.".encode() + body, "sha256")
     ).decode()
     status, _, reply = await http(
-        f"10.77.0.{node}",
+        f"192.0.2.{node}",
         plan["port"] + 2,
         "POST",
         "/v1/webhooks/hook",

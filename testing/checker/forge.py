@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import forge_flows
+import forge_market
 from records import Absent, Json, is_new_commit, pick
 
 Forgeries = dict[str, Callable[[], Any]]
@@ -13,7 +14,8 @@ Forgeries = dict[str, Callable[[], Any]]
 
 def forgeries(record: Json, rules: tuple[str, ...]) -> Iterator[tuple[str, Any]]:
     """Yields the rule that each breaks, and its change, which is false if the record has no place for it."""
-    for claim, forge in (forge_flows.forgeries(record) | of_tally(record) | of_thinness(record)).items():
+    kinds = [forge_market.forgeries] if record["plan"]["market"] else [forge_flows.forgeries, of_tally, of_thinness]
+    for claim, forge in (each for kind in kinds for each in kind(record).items()):
         if claim.startswith(rules or ""):
             try:
                 change = forge()

@@ -81,12 +81,12 @@ def node_fault(kind: str, node: int, rng: random.Random) -> None:
             "unreachable": [
                 (
                     way[0],
-                    f"{way[1]} 10.77.0.100 tcp {'dport' if way[0] == 'output' else 'sport'} {rng.choice(['20010-20029', '{ 20010, 20020 }', '{ 20013, 20023 }'])} drop",
+                    f"{way[1]} 192.0.2.100 tcp {'dport' if way[0] == 'output' else 'sport'} {rng.choice(['20010-20029', '{ 20010, 20020 }', '{ 20013, 20023 }'])} drop",
                 )
             ],
         }[kind]
         if kind == "isolate" and rng.random() < 0.3:
-            lines.append(("input", "ip saddr 10.77.0.100 tcp sport 20010-20029 drop"))
+            lines.append(("input", "ip saddr 192.0.2.100 tcp sport 20010-20029 drop"))
         firewall(node, "own", lines)
         note("rules", node=node, rules=[text for _, text in lines], kind=kind)
         rest(rng)

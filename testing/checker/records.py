@@ -14,6 +14,7 @@ from typing import Any
 Json = dict[str, Any]
 Lists = dict[Any, list[Any]]
 FENCED = ("fenced", "reserving")
+LISTED, MARKET_PORT = ("shipping", "capture-failed", "needs-staff"), 20019
 PLANNED = {"roll", "members", "burst", "backlog"}  # With only these faults, every hand-over is planned.
 
 

@@ -127,7 +127,7 @@ def main() -> None:
     sh(
         "sh",
         "-ec",
-        "ip link set lo up; ip link add br0 address 02:00:00:00:00:64 type bridge; ip addr add 10.77.0.100/24 dev br0; ip link set br0 up",
+        "ip link set lo up; ip link add br0 address 02:00:00:00:00:64 type bridge; ip addr add 192.0.2.100/24 dev br0; ip link set br0 up",
     )
     (folder / "images").mkdir()
     sh("mount", "-t", "tmpfs", "-o", "size=6g", "images", folder / "images")
@@ -136,7 +136,7 @@ def main() -> None:
     )
     (folder / "classes/META-INF/services").mkdir(parents=True)
     (folder / "classes/META-INF/services/dev.semel.api.Application").write_text(
-        "Tally\n" + "Flow\n" * (not options.worker)
+        "com.example.market.Market\n" if options.market else "Tally\n" + "Flow\n" * (not options.worker)
     )
     sh(
         tools / "javac",
@@ -144,8 +144,7 @@ def main() -> None:
         f"{pathlib.Path('cli/target/lib').resolve()}/*",
         "-d",
         folder / "classes",
-        HERE / "Tally.java",
-        HERE / "Flow.java",
+        *(["examples/marketplace/Market.java"] if options.market else [HERE / "Tally.java", HERE / "Flow.java"]),
     )
     build_jar(0)
     if plan["backup"]:
@@ -167,7 +166,7 @@ def main() -> None:
         (folder / "nginx.conf").write_text(
             f"daemon off; master_process off; pid {folder}/nginx.pid; events {{ worker_connections 8000; }} http {{ access_log off; {temporary}"
             + "".join(
-                f"upstream {name} {{ server 10.77.0.100:{port} max_fails=0; keepalive 64; }} server {{ listen 10.77.0.100:{port + 10} http2; location / {{ proxy_pass http://{name};"
+                f"upstream {name} {{ server 192.0.2.100:{port} max_fails=0; keepalive 64; }} server {{ listen 192.0.2.100:{port + 10} http2; location / {{ proxy_pass http://{name};"
                 " proxy_next_upstream off; proxy_http_version 1.1; proxy_set_header connection ''; } }"
                 for name, port in plan["services"].items()
             )
@@ -188,13 +187,17 @@ def main() -> None:
         insist("backup", "status")
     senders = ["p", "q"] * (options.rate > 0 and "restore" not in faults) + ["f"] * (options.flows > 0)
     everyone = senders + ["operator"] + ["feed"] * ("f" in senders)
+    drainers, programs = ["operator"], {"f": "flows.py", "feed": "flows.py", "operator": "attend.py"}
+    if options.market:
+        senders = everyone = drainers = ["f"]
+        programs["f"] = "market.py"
     clients = [
         spawn(
             f"client-{name}",
             [
                 sys.executable,
                 "-B",
-                HERE / ("flows.py" if name[0] == "f" else "attend.py" if name == "operator" else "tally.py"),
+                HERE / programs.get(name, "tally.py"),
                 folder,
                 name,
             ],
@@ -240,7 +243,7 @@ def main() -> None:
     for name in KINDS:
         publish(f"mode-{name}", {})
     phase("repeat", senders, 150)
-    phase("drain", ["operator"], 5 if options.lose else 150)
+    phase("drain", drainers, 5 if options.lose else 150)
     phase("sweep", everyone, 150)
     for node in set(offsets) & set(members):
         set_clock(node, 0)

@@ -127,7 +127,7 @@ async def ask(
     node = node if node in state["nodes"] else rng.choice(among or state["nodes"])
     t0 = now()
     status, got, reply = await http(
-        f"10.77.0.{node}",
+        f"192.0.2.{node}",
         plan["port"],
         method,
         target,

@@ -86,6 +86,7 @@ parser.add_argument(
     help="the share of Flow's calls that have a once name, and of its steps that race for one; none with --old",
 )
 parser.add_argument("--cps", type=int, default=0, help="calls-per-second for the fenced and the at-most-once service")
+parser.add_argument("--market", type=int, default=0, help="orders a second for examples/marketplace, as the only load")
 options = parser.parse_args()
 if absent := [each for each in ("unshare", "nsenter", "ip", "nft", "mkfs.ext4") if not shutil.which(each)]:
     parser.error(f"install {', '.join(absent)}, or put it on the PATH")
@@ -98,7 +99,7 @@ if not os.environ.get(
         os.environ | {"RECORD_INSIDE": "1"},
     )
 
-words = options.faults.split(",")
+words = options.faults.split(",") + ["-services", "-backlog", "-busy", "-burst"] * bool(options.market)
 faults = [each for each in ALL if (each in words or "all" in words) and "-" + each not in words]
 if shapes := [each for each in ("members", "churn", "heal", "restore") if each in faults]:  # These exclude each other.
     faults = [each for each in faults if each not in shapes or each == shapes[options.seed % len(shapes)]]
@@ -145,6 +146,7 @@ plan: Json = {
 }
 plan |= {
     "flows": options.flows,
+    "market": options.market,
     "once": 0 if options.old else options.once,
     "old": bool(options.old),
     "lose": options.lose,

@@ -261,7 +261,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
 
 
 async def main() -> None:
-    server = await asyncio.start_server(serve, "10.77.0.100", int(sys.argv[1]), backlog=4096, reuse_address=True)
+    server = await asyncio.start_server(serve, "192.0.2.100", int(sys.argv[1]), backlog=4096, reuse_address=True)
     await server.serve_forever()
 
 

@@ -1,0 +1,119 @@
+"""The rules for examples/marketplace: histories, lists, the order of events, money and stock."""
+
+import collections
+import re
+
+from records import LISTED, Case, Json, Lists, many
+
+STOCK = 100
+MONEY = (
+    "(!/authorisations |/authorisations (!/bookings |/bookings /cancellations )?/voids )?cancelled"
+    "|/authorisations (/bookings !/cancellations !?/voids|(!/bookings |/bookings /cancellations )?!/voids) needs-staff"
+    "|/authorisations /bookings (!/captures capture-failed|/captures (/payouts )+paid"
+    "|/captures (/payouts )*!/payouts (!?/payouts )*needs-staff)"
+)
+
+
+def deeds(runs: list[Json], prefix: str) -> list[str]:
+    return [deed.removeprefix(prefix) for run in runs for deed in run["did"] if deed.startswith(prefix)]
+
+
+def by_order(events: list[Json]) -> Lists:
+    found = many()
+    for event in events:
+        found[event["order"]].append(event)
+    return found
+
+
+def judge(case: Case) -> None:
+    ends = {each["order"]: each["state"] for each in case.by["state"] if each["last"]}
+    histories = {each["order"]: each["found"] for each in case.by["runs"] if each["last"]}
+    orders = {each["order"]: each["items"] for each in case.by["order"]}
+    if not case.need(case.drained and set(ends) == set(histories) == set(orders), "K0 every order ends and is read"):
+        return
+    judge_lists(case, ends)
+    for order, runs in histories.items():
+        states = deeds(runs, "order -> ")
+        case.need(states[-1:] == [ends[order]], "K3 a history ends in its key's state", order, states, ends[order])
+    last = max(map(case.era, case.by["runs"]))
+    for read in (each for each in case.by["runs"] if not each["last"] and case.era(each) == last):
+        case.counts["histories read under load"] += 1
+        whole = histories[read["order"]]
+        case.need(read["found"] == whole[: len(read["found"])], "K4 a history only grows", read, whole)
+    # Any other restore drops runs whose calls were made, and an operator then makes some again.
+    if all(each["kind"] == "latest" for each in case.restores):
+        verdicts, sent = by_order(case.by["verdict"]), by_order(case.by["sent"])
+        for order, items in orders.items():
+            judge_history(case, order, histories[order], verdicts[order], sent[order])
+            judge_calls(case, order, histories[order], verdicts[order], ends[order], len(items))
+        judge_stock(case, orders, verdicts)
+    judge_thinness(case, ends)
+
+
+def judge_lists(case: Case, ends: dict[str, str]) -> None:
+    """An order enters each state at most once, so two reads of one state prove that it stayed there."""
+    reads = by_order(case.by["state"])
+    for listing in case.by["keys"]:
+        keys, wanted = [each["key"] for each in listing["found"]], listing["state"]
+        ages = [each["since"].removesuffix("Z") for each in listing["found"]]
+        case.need(ages == sorted(ages) and len(set(keys)) == len(keys), "K2 a list is oldest first", listing)
+        if listing["last"]:
+            differing = set(keys) ^ {order for order in ends if ends[order] == wanted}
+            case.need(not differing, "K1 a list ends with exactly the keys in its state", wanted, differing)
+            continue
+        case.counts["lists read under load"] += 1
+        for order, all_reads in reads.items():
+            own = [each for each in all_reads if case.era(each) == case.era(listing)]
+            before = {each["state"] for each in own if each["t1"] < listing["t0"]}
+            after = {each["state"] for each in own if each["t0"] > listing["t1"]}
+            if before & after:
+                case.counts["entries proved under load"] += wanted in before & after
+                case.need((order in keys) == (wanted in before & after), "K2 a list never lags", order, wanted, own)
+    case.need({each["state"] for each in case.by["keys"] if each["last"]} == set(LISTED), "K1 every list is read")
+
+
+def judge_history(case: Case, order: str, runs: list[Json], verdicts: list[Json], sent: list[Json]) -> None:
+    taken = {each["command"] for each in sent if each["last"] and each["s"] == 200}
+    commands = [run["ran"] for run in runs if run["cause"] in ("client", "event")]
+    case.need(sorted(commands) == sorted(taken), "K5 a history has each command once", order, commands, taken)
+    heard = [(run["status"], int(n[1])) for run in runs if (n := re.fullmatch(r'{"n": (\d+)}', run.get("answer", "")))]
+    given = [(each["status"], each["n"]) for each in verdicts]
+    case.need(sorted(heard) == sorted(given), "K6 a history has each answer once", order, heard, given)
+    called = collections.Counter(deed.split(" ")[1] for deed in deeds(runs, "calls "))
+    made = collections.Counter(each["path"] for each in verdicts)
+    withdrawn = sum(run["cause"] == "withdrawn" for run in runs)
+    holds = made <= called and (called - made).total() == withdrawn
+    case.need(holds, "K7 a history has each call once", order, called, made)
+
+
+def judge_calls(case: Case, order: str, runs: list[Json], verdicts: list[Json], end: str, items: int) -> None:
+    events = [each["path"].removeprefix("/events/") for each in verdicts if "/events/" in each["path"]]
+    case.counts["events"] += len(events)
+    case.need(events == deeds(runs, "order -> "), "K8 events arrive once and in order", order, events, runs)
+    calls = ["!" * (each["status"] != 200) + each["path"] for each in verdicts if "/events/" not in each["path"]]
+    payouts = sum(each.endswith("/payouts") for each in calls)
+    holds = re.fullmatch(MONEY, " ".join([*calls, end])) and payouts == items * ("/captures" in calls)
+    case.need(holds, "K9 an order's state says what its providers did", order, calls, end)
+
+
+def judge_stock(case: Case, orders: dict[str, list[Json]], verdicts: Lists) -> None:
+    sold: collections.Counter[str] = collections.Counter()
+    for order in (each for each in orders if any(it["path"] == "/captures" for it in verdicts[each])):
+        sold.update({item["sku"]: item["count"] for item in orders[order]})
+    for read in case.by["stock"]:
+        case.counts["items sold out"] += read["left"] < 2
+        case.need(0 <= read["left"] == STOCK - sold[read["sku"]], "K10 only delivered goods leave the stock", read)
+
+
+def judge_thinness(case: Case, ends: dict[str, str]) -> None:
+    counts, faults = case.counts, case.faults
+    counts.update(f"orders {end}" for end in ends.values())
+    counts["restores"] = sum(each["e"] == "released" for each in faults)
+    counts["faults"] = sum(each["e"] == "begin" for each in faults) + counts["restores"]
+    least = {f"orders {end}": 5 for end in ("paid", "cancelled", *LISTED[1:])}
+    least |= dict.fromkeys(["histories read under load", "lists read under load", "entries proved under load"], 5)
+    least |= {"faults": bool(case.plan["faults"]), "restores": "restore" in case.plan["faults"]}
+    for what in (each for each in least if counts[each] < least[each]):
+        case.thin[f"too few {what}"].append((counts[what], "of", least[what]))
+    for event in (each for each in faults if each["e"] == "harness"):
+        case.thin["a client or a fault's thread failed"].append((event,))
