@@ -290,7 +290,6 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>examples/tickets/src/**/*.java</include>
-              <include>examples/tutorial/*.java</include>
               <include>examples/marketplace/*.java</include>
               <include>testing/checker/*.java</include>
             </includes>

@@ -25,7 +25,7 @@ def act(path: str, body: bytes) -> tuple[int, bytes]:
     """Your service. What it writes to db commits together with the effect's ID."""
     if b"declined" in body:
         return 402, b'{"error":"card declined"}'
-    if path == "/refunds" and b"no-refund" in body:
+    if path == "/refunds" and b"no-refund" in body or path == "/voids" and b"no-void" in body:
         return 402, b'{"error":"balance too low"}'
     return 200, json.dumps({"action": sql("insert into actions values(?, ?)", (path, body)).lastrowid}).encode()
 

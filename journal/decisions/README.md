@@ -7,6 +7,7 @@
 | Page | Status |
 |---|---|
 | [A feed that keeps nothing for its readers](applications/the-feed.md) | in force |
+| [A flow is declared as stages](applications/workflows.md) | in force |
 | [A purged key's calls and messages are marked in their own rows](applications/marking-orphans.md) | in force |
 | [A timer that cannot run yet waits in its place](applications/deferring-timers.md) | in force |
 | [Handlers in a worker](applications/workers.md) | in force |

@@ -11,6 +11,7 @@ import { Signal, type SignalHandlers } from "./signal.js";
 import type { State } from "./state.js";
 import { TrackedRun } from "./tracked.js";
 import { type Cause, type Duration, type Outcome, type Records, Run, type Transaction } from "./transaction.js";
+import { Workflow, type WorkflowOptions } from "./workflow.js";
 
 export interface CommandOptions<I> {
   /** Checks the command's input, as a schema's `parse` does. If it throws, the command gets 400 with its message. */
@@ -177,6 +178,11 @@ export class Application {
    */
   saga<R>(name: string, onUndone: (tx: Transaction, refused: string[]) => Immediate<R>): Saga {
     return new Saga(name, (own, handler) => this.outcome(own, handler), onUndone);
+  }
+
+  /** Declares a workflow. While it is undone its state is `cancelling`, and then `cancelled`. */
+  workflow<I extends NonNullable<unknown>>(flow: State, options: WorkflowOptions): Workflow<I> {
+    return new Workflow(this, flow, options);
   }
 
   /** Gives the answer to one line of a primary's request. `serve` calls it, and so can a test. */

@@ -12,3 +12,4 @@ export type { Signal, SignalHandlers } from "./signal.js";
 export { State } from "./state.js";
 export type { Call, Cause, Duration, Message, Outcome, Records, Transaction } from "./transaction.js";
 export type { Waiting } from "./waiting.js";
+export type { Action, Workflow, WorkflowOptions } from "./workflow.js";

@@ -9,7 +9,7 @@ public interface Registry {
    *
    * @param input what the request body is bound to. Each field of a record is required unless it is
    *     {@code @Nullable}. A body that does not fit, or that the type's constructor rejects with an
-   *     {@link IllegalArgumentException}, is answered with 400.
+   *     {@link IllegalArgumentException} or a {@link Refusal}, is answered with 400.
    * @param destinations all that the command can lead to, through outcome handlers too. A backlog
    *     at one of these holds the command back; a backlog elsewhere does not. The command itself
    *     may call no other destination.

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import dev.semel.api.Refusal;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -57,6 +58,8 @@ public final class MalformedInput extends RuntimeException {
           case ValueInstantiationException _
               when mapping.getCause() instanceof IllegalArgumentException rule ->
               (mapping.getPath().isEmpty() ? "" : field + ": ") + rule.getMessage();
+          case ValueInstantiationException _ when mapping.getCause() instanceof Refusal rule ->
+              (mapping.getPath().isEmpty() ? "" : field + ": ") + rule.detail();
           case JsonMappingException _ when mapping.getCause() instanceof IOException cause ->
               syntax(field, cause);
           case JsonMappingException _

@@ -24,7 +24,8 @@ class MoneyInExamplesTest {
   void everyCallThatMovesMoneyNamesAHandler() throws IOException {
     List<String> calls = new ArrayList<>();
     for (String folder :
-        List.of("docs", "examples/tutorial", "examples/typescript", "examples/tickets/src/main")) {
+        List.of(
+            "docs", "examples/marketplace", "examples/typescript", "examples/tickets/src/main")) {
       try (Stream<Path> files = Files.walk(Program.CHECKOUT.resolve(folder))) {
         for (Path file : files.filter(MoneyInExamplesTest::isSource).toList()) {
           CALL.matcher(Files.readString(file)).results().forEach(it -> calls.add(it.group()));
@@ -32,7 +33,7 @@ class MoneyInExamplesTest {
       }
     }
     assertThat(calls)
-        .hasSizeGreaterThan(15)
+        .hasSizeGreaterThan(12)
         .allSatisfy(call -> assertThat(call).containsAnyOf(".then(", "handler:", "\"name\""));
   }
 

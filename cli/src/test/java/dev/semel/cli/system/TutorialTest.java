@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,17 +30,17 @@ class TutorialTest {
   @Test
   void quotesItsExampleTruly() throws Exception {
     String example =
-        Files.readString(EXAMPLES.resolve("tutorial/Shop.java"))
-            + Files.readString(EXAMPLES.resolve("tutorial/cluster.toml"));
+        Files.readString(EXAMPLES.resolve("marketplace/Market.java"))
+            + Files.readString(EXAMPLES.resolve("marketplace/cluster.toml"));
     assertThat(blocks("(?:java|toml)"))
-        .hasSize(6)
+        .hasSize(2)
         .allSatisfy(block -> assertThat(example).containsSubsequence(block.lines().toList()));
   }
 
   @Test
   void itsCommandsGiveItsResults() throws Exception {
     shell(blocks("sh").getFirst());
-    Path shop = folder.resolve("shop");
+    Path shop = folder.resolve("market");
     int port = FreePorts.next();
     try (var receiver =
             new Program(
@@ -65,13 +66,14 @@ class TutorialTest {
               .lines()
               .toList();
 
-      assertThat(shell(lines.get(4) + " || true")).contains("HTTP 503", "the order is new");
-      assertThat(shell(String.join("\n", lines)).replace("\"", ""))
-          .containsSubsequence("result:taken", "result:delivered", "result:held", "result:5");
-      assertThat(shell(cancelledAndThenDelivered(lines, "order-4")).replace("\"", ""))
-          .containsSubsequence("result:refunding", "result:delivered late");
-      assertThat(shell(cancelledAndThenDelivered(lines, "no-refund")).replace("\"", ""))
-          .containsSubsequence("result:refunding", "result:taken", "result:refund refused");
+      shell(String.join("\n", lines));
+      awaitResults(lines, "order-1", "paid", "shipping", "96");
+      String place = String.join("\n", lines.subList(0, 3));
+      String cancel = "\ncurl -s $market/order-1/cancel -H 'Idempotency-Key: c' -d 0";
+      shell((place + cancel).replace("order-1", "no-void"));
+      awaitResults(lines, "no-void", "needs-staff", "shipping", "96");
+      assertThat(shell(place.replace("order-1", "none").replace(":2,", ":0,")))
+          .contains("400", "order at least one");
 
       Files.writeString(cluster.config(), file.replace("\"2m\"", "\"1ms\""));
       List<String> deploy =
@@ -81,29 +83,20 @@ class TutorialTest {
               JavaProcess.LIGHT_OPTIONS, Semel.class, deploy, shop.resolve("deploy.log"))) {
         assertThat(command.process().waitFor()).as(command.output()).isZero();
       }
-      shell(
-          String.join(
-              "\n",
-              lines.getFirst(),
-              lines.get(1).replace("order-1", "order-3"),
-              lines.get(3).replace("order-1", "order-2")));
-      String read = lines.getFirst() + "\n" + lines.getLast().replace("order-1", "order-3");
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .untilAsserted(
-              () ->
-                  assertThat(shell(read).replace("\"", ""))
-                      .containsSubsequence("result:unpaid", "result:refunded", "result:8"));
+      shell(place.replace("order-1", "order-3"));
+      awaitResults(lines, "order-3", "cancelled", "shipping", "96");
     }
   }
 
-  /** The tutorial's lines for one order, which its client cancels before the courier reports. */
-  private static String cancelledAndThenDelivered(List<String> lines, String order) {
-    String cancel =
-        "curl -s \"$shop/order-1/cancel?wait=settled\" -H 'Idempotency-Key: c' -d '\"too slow\"'";
-    return String.join(
-            "\n", lines.get(0), lines.get(1), lines.get(3), cancel, lines.get(4), lines.getLast())
-        .replace("order-1", order);
+  /** Those of the tutorial's last line, for this order in place of its first. */
+  private void awaitResults(List<String> lines, String order, String... results) {
+    String read = lines.getFirst() + "\n" + lines.getLast().replace("order-1", order);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(shell(read).replace("\"", ""))
+                    .containsSubsequence(Stream.of(results).map(it -> "result:" + it).toList()));
   }
 
   private String shell(String commands) throws Exception {

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("external")
 @Timeout(300)
 class TypeScriptTutorialTest {
+  private static final String BASKET =
+      "{\"card\":\"visa\",\"items\":[{\"sku\":\"tea\",\"count\":1,\"seller\":\"a\",\"cents\":5}]}";
+
   @TempDir Path folder;
 
   private final Map<String, Integer> ports = new HashMap<>();
@@ -43,7 +46,7 @@ class TypeScriptTutorialTest {
     Program.run(npm, "npm", "pack", "--ignore-scripts", Program.CHECKOUT.resolve("typescript"));
     Program.run(folder, "bash", "-ec", blocks.getFirst().replace(" && ", "\n"));
 
-    Path shop = folder.resolve("ts-shop");
+    Path shop = folder.resolve("ts-market");
     try (var cluster = new LocalCluster(shop, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
       Files.writeString(cluster.config(), withFreePorts(Files.readString(cluster.config())));
       try (var receiver =
@@ -57,42 +60,40 @@ class TypeScriptTutorialTest {
               "token")) {
         receiver.awaitListening(port("9000"));
         cluster.startAll();
+        String market = cluster.urls().getFirst() + "/v1/apps/market/";
         try (var _ = worker(shop, "1h")) {
-          assertThat(shell(shop, blocks.getLast()))
-              .containsSubsequence("paid", "result:delivered", "result:held", "result:5");
-          assertThat(shell(shop, cancelWithNoRefund(cluster.urls().getFirst() + "/v1/apps/shop")))
-              .containsSubsequence("result:refunding", "result:refund refused");
+          assertThat(shell(shop, blocks.getLast())).startsWith("shipping");
+          awaitResults(shop, market, "order-1", "paid");
+          shell(
+              shop, post(market + "no-void/place", BASKET) + post(market + "no-void/cancel", "0"));
+          awaitResults(shop, market, "no-void", "needs-staff");
         }
         try (var _ = worker(shop, "1ms")) {
-          String url = cluster.urls().getFirst() + "/v1/apps/shop/";
-          shell(
-              shop,
-              "curl -sf " + url + "order-2/pay -H 'Idempotency-Key: pay' -d '{\"card\":\"visa\"}'");
-          await()
-              .atMost(LocalCluster.PATIENCE)
-              .untilAsserted(
-                  () ->
-                      assertThat(shell(shop, "curl -s " + url + "{order-2/state,tea/stock}"))
-                          .containsSubsequence("result:refunded", "result:8"));
+          shell(shop, post(market + "order-3/place", BASKET));
+          awaitResults(shop, market, "order-3", "cancelled");
         }
       }
     }
   }
 
-  private static String cancelWithNoRefund(String shop) {
-    return """
-        post() { curl -sf "SHOP/no-refund/$1?wait=settled" -H "Idempotency-Key: $1" -d "$2"; }
-        post place '{"item":"jam","count":1}'
-        post pay '{"card":"visa"}'
-        post cancel '"too slow"'
-        curl -s SHOP/no-refund/state
-        """
-        .replace("SHOP", shop);
+  private static String post(String url, String body) {
+    return "curl -sf '%s?wait=settled' -H 'Idempotency-Key: %s' -d '%s'\n"
+        .formatted(url, body.length(), body);
+  }
+
+  private static void awaitResults(Path shop, String market, String order, String state) {
+    String read = "curl -s %s{%s/state,order-2/state,sku:tea/stock}".formatted(market, order);
+    await()
+        .atMost(LocalCluster.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(shell(shop, read))
+                    .containsSubsequence("result:" + state, "result:shipping", "result:96"));
   }
 
   private Program worker(Path shop, String patience) throws Exception {
     Map<String, String> variables = Map.of("PORT", "" + port("8080"), "PATIENCE", patience);
-    return new Program(shop, variables, "node", "dist/shop.js").awaitListening(port("8080"));
+    return new Program(shop, variables, "node", "dist/market.js").awaitListening(port("8080"));
   }
 
   private int port(String written) {
