@@ -9,6 +9,7 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The answers that a primary holds stay within its memory, however many calls are answered. */
 class AnswerMemoryTest {
@@ -92,6 +95,27 @@ class AnswerMemoryTest {
     group.diskRoom = DiskRoom.AMPLE;
     group.runSeconds(60);
     assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 2 * EFFECTS})
+  void theDisksReserveCountsAsRoomForAThirdPartysAnswers(int roomForAnswers) {
+    pay.instead = _ -> new Result.Response(200, _ -> null, new byte[0], false, 0);
+    pay.delayMillis = _ -> 9000;
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+                .withConcurrency(2 * EFFECTS),
+            Destination.fenced("ship"));
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
+    long bytes = SpoolFile.LEFT_FREE_BYTES + (long) roomForAnswers * ServiceAnswer.MAX_BODY_BYTES;
+    group.diskRoom = new DiskRoom(0, bytes, bytes);
+    group.newView();
+    IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
+    group.runSeconds(1);
+
+    int expected = Math.min(roomForAnswers, EFFECTS);
+    assertThat(pay.calls.size()).isBetween(expected, expected + MOST_HELD);
   }
 
   /** All calls are in flight when the disk fills, so no handler can take their answers. */

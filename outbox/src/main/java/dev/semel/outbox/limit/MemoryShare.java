@@ -71,9 +71,12 @@ public final class MemoryShare {
     return !budget.isTight() || activeBytes + callBytes <= ownBytes();
   }
 
-  /** Whether the queue's own part would hold this many bytes, whatever the others use. */
-  public boolean owns(long someBytes) {
-    return someBytes < ownBytes();
+  /**
+   * Whether answers of this size would fit, whatever the other primaries use: in the queue's own
+   * part, and in its primary's share of a spool with this much room.
+   */
+  public boolean couldKeep(long someBytes, long spoolBytes) {
+    return someBytes - ownBytes() < spoolBytes / budget.primaries();
   }
 
   /**

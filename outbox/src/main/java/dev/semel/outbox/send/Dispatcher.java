@@ -30,6 +30,7 @@ import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.CallStop;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
@@ -227,7 +228,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         && permits.isFree(0)
         && spooled.isEmpty()
         && memory.hasRoomForCalls(run.bytes())
-        && (protocol.keepsAnswers() || !ports.diskRoom().isShort());
+        && hasRoomForAnswers(inFlight() + slots.unsent());
   }
 
   /** Takes an effect whose call was made as a slot, in a run with this sample. */
@@ -444,16 +445,21 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return deadline == null ? stopped : stopped.orOverdue(ports, deadline);
   }
 
-  /**
-   * An answer that finds no memory goes to the spool. A full disk has no room for that, so a third
-   * party then gets only as many calls as the queue's own memory has room for at their largest.
-   */
   private boolean hasRoomForCall() {
     return memory.hasRoomForCall()
-        && spooled.isEmpty()
-        && (protocol.keepsAnswers()
-            || !ports.diskRoom().isShort()
-            || memory.owns((long) inFlight() * ServiceAnswer.MAX_BODY_BYTES));
+        && spooled.isEmpty() && hasRoomForAnswers(inFlight());
+  }
+
+  /**
+   * An answer that finds no memory goes to the spool. On a disk that is short, a third party gets
+   * only as many calls as those two have room for at their largest. The disk's reserve counts,
+   * since waiting calls hold back the expiry that would free it.
+   */
+  private boolean hasRoomForAnswers(int calls) {
+    DiskRoom disk = ports.diskRoom();
+    return protocol.keepsAnswers()
+        || !disk.isShort()
+        || memory.couldKeep((long) calls * ServiceAnswer.MAX_BODY_BYTES, disk.forSpool());
   }
 
   /** Takes answers back from the spool, for as long as they find memory. */

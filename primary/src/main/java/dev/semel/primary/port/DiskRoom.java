@@ -27,6 +27,11 @@ public record DiskRoom(long forCommands, long forOutcomes, long forFreeing) {
     return forCommands == 0;
   }
 
+  /** What a {@link SpoolFile} would still take, at least. */
+  public long forSpool() {
+    return Math.max(0, forOutcomes - SpoolFile.LEFT_FREE_BYTES);
+  }
+
   public void writeTo(ByteWriter out) {
     out.varint(forCommands).varint(forOutcomes).varint(forFreeing);
   }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * outlive the process. One thread uses a spool file at a time.
  */
 public interface SpoolFile {
+  /** A spool leaves this much of the disk to the log and the store, which halt without room. */
+  long LEFT_FREE_BYTES = 256 << 20;
+
   /** How a call ends whose answer neither memory nor the disk could keep. It may have acted. */
   Result.Failed LOST =
       new Result.Failed("the service answered, but memory was full and the disk failed", true, 0);

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The folder in which outside services' answers wait while memory is short. Thread-safe. */
 public final class Spool {
-  /** The spool leaves this much of the disk to the log and the store, which halt without room. */
-  private static final long LEFT_FREE_BYTES = 256 << 20;
-
   private final File folder;
   private final AtomicLong lastNumber = new AtomicLong();
 
