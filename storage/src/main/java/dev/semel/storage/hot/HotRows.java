@@ -39,8 +39,23 @@ public final class HotRows {
   private final HotFiles files;
   private final long tagMask;
 
+  /**
+   * The transient row's value, if it was written lately and is small enough. The next checkpoint
+   * needs it, and would have to gather it from hundreds of places.
+   */
+  private final byte @Nullable [] transientValue;
+
   HotRows(@Nullable RowLog log, @Nullable TransientRow transientRow, long tagMask) {
+    this(log, transientRow, null, tagMask);
+  }
+
+  private HotRows(
+      @Nullable RowLog log,
+      @Nullable TransientRow transientRow,
+      byte @Nullable [] transientValue,
+      long tagMask) {
     this.log = log;
+    this.transientValue = transientValue;
     this.tagMask = tagMask;
     files = new HotFiles(log == null ? null : log.file(), transientRow);
   }
@@ -68,8 +83,10 @@ public final class HotRows {
   public byte @Nullable [] find(byte[] key, FileBytes source) {
     if (Row.isOfApplication(key)) {
       return log == null ? null : log.find(key, source);
+    } else if (!Row.isTransient(key)) {
+      return null;
     }
-    return Row.isTransient(key) ? files.transientValue(source) : null;
+    return transientValue == null ? files.transientValue(source) : transientValue;
   }
 
   /** The log's first {@code limit} rows with {@code from <= key < until}, in key order. */
@@ -137,6 +154,7 @@ public final class HotRows {
     ByteWriter out = folder.takeBuffer();
     List<Change> ordered = new ArrayList<>();
     TransientRow transientRow = files.transientRow();
+    byte[] kept = null;
     for (Change change : changes) {
       byte[] key = change.key();
       byte[] value = change.value();
@@ -160,6 +178,7 @@ public final class HotRows {
           BlockFile file =
               last != null && room > 0 && last.length() < logBytes / 16 ? last : newFile(folder);
           transientRow = TransientRow.write(value, repeated, file, folder);
+          kept = value.length <= logBytes / 16 ? value : null;
           change = new Change(key, null, Row.PERMANENT);
         }
       }
@@ -168,13 +187,13 @@ public final class HotRows {
     ordered.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
     if (out.size() == 0) {
       folder.giveBack(out);
-      return new Next(new HotRows(log, transientRow, tagMask), ordered, () -> {});
+      return new Next(new HotRows(log, transientRow, kept, tagMask), ordered, () -> {});
     }
     RowLog before = log == null ? new RowLog(newFile(folder), new RowLogIndex(0, tagMask)) : log;
     RowLogIndex index = before.index();
     BlockFile longer = folder.append(before.file(), out.array(), out.size(), 0, index.liveRows());
     return new Next(
-        new HotRows(new RowLog(longer, index), transientRow, tagMask),
+        new HotRows(new RowLog(longer, index), transientRow, kept, tagMask),
         ordered,
         () -> {
           index.add(new RowBytes(out.array()), out.size(), before.file().length());
