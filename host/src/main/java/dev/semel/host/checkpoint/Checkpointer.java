@@ -113,10 +113,10 @@ public final class Checkpointer {
 
   /**
    * The log that no checkpoint covers yet, whose entries are in memory. A crash would bring back
-   * all that is {@linkplain #unflushedBytes unflushed}, so at least half of that counts.
+   * all that is {@linkplain #unflushedBytes unflushed}, so at least a third of that counts.
    */
   public long backlogBytes() {
-    return Math.max(backlog.bytes(), unflushedBytes() / 2);
+    return Math.max(backlog.bytes(), unflushedBytes() / 3);
   }
 
   /** The plain size of the log since the last finished round began. */
@@ -154,9 +154,8 @@ public final class Checkpointer {
     nowNanos = now;
     hurries = isShortOfRoom || !storedCatchUp;
     boolean leads = groups.stream().anyMatch(group -> group.state() == GroupStatus.State.PRIMARY);
-    writers.review(now, running ? now - begunNanos : 0, backlogBytes(), leads);
-    long bytesPerSecond =
-        rate.review(now, log.shared().lateNanos(), backlog.bytes(), backlogBytes());
+    writers.review(now, running ? now - begunNanos : 0, backlog.bytes(), leads);
+    long bytesPerSecond = rate.review(now, log.shared().lateNanos(), backlog.bytes());
     if (hurries) {
       writers.trickle().lift();
     } else {

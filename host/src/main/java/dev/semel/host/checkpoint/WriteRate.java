@@ -6,9 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.semel.host.port.HostSettings;
 
 /**
- * How fast checkpoints may write: as fast as they must to keep up, less while the log's syncs are
- * late, and more as their backlog comes near to refusing commands. See
- * journal/decisions/storage/even-checkpoints.md.
+ * How fast checkpoints may write: as fast as they must to keep up, and less while the log's syncs
+ * are late. That lateness may not be their doing, and may never end. So they yield less as their
+ * backlog nears a <i>ceiling</i>, which sinks for as long as they are behind. See
+ * journal/decisions/storage/a-sinking-ceiling.md.
  */
 final class WriteRate {
   /**
@@ -24,24 +25,31 @@ final class WriteRate {
   /** Their share of that rate halves with this much lateness of the log. */
   private static final double HALVING_NANOS = MILLISECONDS.toNanos(40);
 
-  /**
-   * It doubles in this time, and sooner as the backlog grows. So they put up with a log that is
-   * late for 5% of the time at first, and for 80% in the end. Its lateness may not be their doing.
-   */
+  /** It doubles in this time, so they put up with a log that is late for 5% of the time. */
   private static final double DOUBLING_NANOS = MILLISECONDS.toNanos(800);
+
+  /** That tolerance rises by this factor from the usual backlog to the ceiling, so past 100%. */
+  private static final double MOST_TOLERANCE = 24;
 
   private static final double LEAST_SHARE = 1.0 / 8;
 
-  /** Their tolerance, and then their rate, rise by this factor as the backlog grows. */
-  private static final double MOST_URGENCY = 16;
+  /** Above the ceiling. Starved writers oversleep, and reach only a part of their rate. */
+  private static final double MOST_SHARE = 16;
 
-  // Each does so while the backlog grows by its usual limit. At three of those, commands stop.
-  private static final double TOLERANT_FROM_LIMITS = 1.25;
-  private static final double URGENT_FROM_LIMITS = 2;
+  // Backlogs, as multiples of the one that makes a round due. At three, commands stop.
+  private static final double USUAL = 0.75;
+  private static final double LOWEST_CEILING = 1;
+  private static final double HIGHEST_CEILING = 2;
+
+  /**
+   * The ceiling sinks, or rises, by one such backlog in this time. Following it down takes a fifth
+   * more of the disk than keeping up does.
+   */
+  private static final double SINKING_NANOS = SECONDS.toNanos(16);
 
   private final HostSettings settings;
   private double share = 1;
-  private double urgency = 1;
+  private double ceiling = HIGHEST_CEILING;
   private long reviewedNanos;
   private long seenLateNanos;
 
@@ -54,29 +62,26 @@ final class WriteRate {
    *
    * @param lateNanos how late the log's syncs have been in all
    * @param unstoredBytes the log that checkpoints have yet to write
-   * @param backlogBytes what counts towards refusing commands
    */
-  long review(long nowNanos, long lateNanos, long unstoredBytes, long backlogBytes) {
-    double tolerance = riseFrom(TOLERANT_FROM_LIMITS, backlogBytes);
+  long review(long nowNanos, long lateNanos, long unstoredBytes) {
+    double nanos = nowNanos - reviewedNanos;
+    double backlog = (double) unstoredBytes / settings.checkpointBytes();
+    double moved = Math.signum(USUAL - backlog) * nanos / SINKING_NANOS;
+    ceiling = Math.clamp(ceiling + moved, LOWEST_CEILING, HIGHEST_CEILING);
+    double urgency = Math.clamp((backlog - USUAL) / (ceiling - USUAL), 0, 1);
     double doublings =
-        tolerance * (nowNanos - reviewedNanos) / DOUBLING_NANOS
+        Math.pow(MOST_TOLERANCE, urgency) * nanos / DOUBLING_NANOS
             - (lateNanos - seenLateNanos) / HALVING_NANOS;
-    share = Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, 1);
+    share = Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, urgency < 1 ? 1 : MOST_SHARE);
     reviewedNanos = nowNanos;
     seenLateNanos = lateNanos;
     double needed =
         BACKLOGS_A_ROUND * unstoredBytes * SECONDS.toNanos(1) / settings.checkpointNanos();
-    urgency = riseFrom(URGENT_FROM_LIMITS, backlogBytes);
-    return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * share * urgency);
+    return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * share);
   }
 
   /** As of the last review, how much of their full speed flushes and compactions may have. */
   double backgroundShare() {
-    return Math.min(1, share * urgency);
-  }
-
-  private double riseFrom(double limits, long backlogBytes) {
-    double excess = (double) backlogBytes / settings.checkpointBytes() - limits;
-    return Math.pow(MOST_URGENCY, Math.clamp(excess, 0, 1));
+    return Math.min(1, share);
   }
 }

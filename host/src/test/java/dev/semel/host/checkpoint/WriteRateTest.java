@@ -18,7 +18,7 @@ class WriteRateTest {
   private long lateNanos;
   private double backlog = 20 * LOGGED_A_SLICE;
 
-  /** The most that has counted towards refusing commands. */
+  /** The most that has counted towards refusing commands, if half of the unflushed log did. */
   private double highest;
 
   // What has been logged in the last round and in this one, and what this one has stored.
@@ -27,6 +27,9 @@ class WriteRateTest {
   private double stored;
 
   private double storedShare = 0.7;
+
+  /** How much of their rate the writers reach. On a starved host it was 0.4. */
+  private double reachedShare = 1;
 
   @Test
   void theyKeepUpWithoutMakingTheLogLate() {
@@ -54,6 +57,26 @@ class WriteRateTest {
     assertThat(highest).isLessThan(backlogs * USUAL_BACKLOG);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, 1", "0.9, 1", "0.1, 0.4", "0.9, 0.4", "0.9, 0.1"})
+  void aHostThatStaysStarvedGetsItsSlackBack(double late, double reached) {
+    run(20, 1000, 0);
+    reachedShare = reached;
+    run(20, 1000, late);
+    assertThat(highest).isLessThan(2.6 * USUAL_BACKLOG);
+    for (int second = 0; second < 100; second++) {
+      run(1, 1000, late);
+      assertThat(backlog).isLessThan(1.2 * USUAL_BACKLOG);
+    }
+  }
+
+  @Test
+  void theyYieldAsMuchAgainOnceTheyHaveCaughtUp() {
+    run(60, 1000, 0.9);
+    run(25, 125, 0);
+    assertThat(run(5, 75, 0)).isLessThan(0.15);
+  }
+
   @Test
   void aLittleSuchLatenessCostsThemNothing() {
     run(120, 1000, 0.03);
@@ -72,9 +95,8 @@ class WriteRateTest {
     double late = 0;
     for (int slice = 0; slice < 10 * seconds; slice++) {
       nowNanos += SLICE_NANOS;
-      double counted = Math.max(backlog, (loggedBefore + logged) / 2);
-      highest = Math.max(highest, counted);
-      double wanted = rate.review(nowNanos, lateNanos, (long) backlog, (long) counted) / 10.0;
+      highest = Math.max(highest, Math.max(backlog, (loggedBefore + logged) / 2));
+      double wanted = reachedShare * rate.review(nowNanos, lateNanos, (long) backlog) / 10;
       double fits = Math.min(1, megabytesASecond * 1e5 / (LOGGED_A_SLICE + wanted));
       store(fits * wanted / storedShare);
       lateNanos += (long) ((1 - fits + otherLateness) * SLICE_NANOS);

@@ -28,8 +28,8 @@ class CheckpointWritersTest {
 
   @Test
   void checkpointsGetHighPriorityBeforeTheirBacklogRefusesCommands() {
-    writeAt(10, 1, 2 * ROUND_BYTES);
-    writeAt(11, 2, 3 * ROUND_BYTES);
+    writeAt(10, 1, ROUND_BYTES);
+    writeAt(11, 2, 2 * ROUND_BYTES);
 
     assertThat(pools).containsExactly("lowPriority", "highPriority");
   }
