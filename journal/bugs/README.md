@@ -744,9 +744,7 @@
 | Page | Status |
 |---|---|
 | [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
-| [A nearly full disk holds calls back, and those hold expiry back](storage/nearly-full-disk-holds-calls-back.md) | open |
 | [A node halts if its files are deleted under it](storage/deleted-file-halts-its-node.md) | open |
-| [Checkpoints fall behind on a starved host](storage/checkpoints-fall-behind-on-a-starved-host.md) | open |
 | [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
 | [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |
@@ -759,6 +757,7 @@
 | [A long scan hid another read that hung](storage/long-scan-hides-a-hung-read.md) | fixed |
 | [A long scan passed for a hung disk](storage/long-scan-passes-for-a-hung-disk.md) | fixed |
 | [A long wait on a full disk kept later records for hours](storage/long-delay-prolongs-later-records.md) | fixed |
+| [A nearly full disk holds calls back, and those hold expiry back](storage/nearly-full-disk-holds-calls-back.md) | fixed |
 | [A nearly full disk used up the file descriptors](storage/full-disk-uses-up-file-descriptors.md) | fixed |
 | [A node on a full disk halted over a file that nothing reads](storage/options-file-halts-a-full-node.md) | fixed |
 | [A node that has just caught up on large effects is slow to take groups over](storage/take-over-waits-for-a-long-checkpoint.md) | fixed |
@@ -779,6 +778,7 @@
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
 | [Another key's open call could carry a purged value past its erasure](storage/anothers-call-keeps-a-purged-block.md) | fixed |
 | [Block files that were away for a moment left a cluster blank](storage/moved-block-files-leave-a-cluster-blank.md) | fixed |
+| [Checkpoints fall behind on a starved host](storage/checkpoints-fall-behind-on-a-starved-host.md) | fixed |
 | [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
 | [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |
 | [Deleted small rows stayed on a full disk](storage/deleted-small-rows-stay-on-a-full-disk.md) | fixed |

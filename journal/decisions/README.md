@@ -207,15 +207,16 @@
 | [A backlog on a full disk](storage/backlog-on-a-full-disk.md) | in force |
 | [A coder for small blocks](storage/a-coder-for-small-blocks.md) | in force |
 | [A store that keeps blocks as they are](storage/block-store.md) | in force |
+| [Checkpoints yield up to a ceiling that sinks](storage/a-sinking-ceiling.md) | in force |
 | [Compressing without dictionaries](storage/no-dictionaries.md) | in force |
 | [Disks that fill, and sectors that cannot be read](storage/full-disks.md) | in force |
 | [Erasing a key](storage/erasure.md) | in force |
-| [Even checkpoints, which yield to the log](storage/even-checkpoints.md) | in force |
 | [Hot rows stay out of RocksDB](storage/hot-rows.md) | in force |
 | [Keeping only what a chain has used](storage/kept-records.md) | in force |
 | [Late work and effects in flight, at no extra cost](storage/recent-effects-written-once.md) | in force |
 | [One index for a primary's rows](storage/rows-in-memory.md) | in force |
 | [What grows with a store](storage/large-stores.md) | in force |
+| [Even checkpoints, which yield to the log](storage/even-checkpoints.md) | partly replaced |
 | [Expiry without deletes](storage/expiry.md) | partly replaced |
 | [Freeing a log that 64 groups share](storage/checkpoint-rounds.md) | partly replaced |
 | [Storing open effects without opening them](storage/recent-effects.md) | partly replaced |

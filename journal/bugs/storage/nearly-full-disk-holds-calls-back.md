@@ -1,6 +1,6 @@
 # A nearly full disk holds calls back, and those hold expiry back
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, [tracing the collapse at the peak](../../measurements/speed/where-the-time-goes.md).
 
@@ -10,4 +10,9 @@ The audits were clean. The lab's `--disk-size` repeats it.
 **Cause.** A node that is short of disk refuses commands, as it should. It also lets a third party have only as many calls in flight as memory could hold answers for, about 50 a group (`Dispatcher.hasRoomForCall`).
 The calls that wait keep their orders from expiring, and expiry is what would free the disk. That loop was read in the code, and not traced.
 
-**Not tried.** Counting the disk's reserve as room for answers. No test holds this bug yet.
+Every such call also lost its slot, and became a whole effect, which costs more.
+
+**Fix.** The spool takes answers down to 256 MiB free, and commands stop well above that. Each primary now counts its share of the difference as room, which at the peak is over 500 more calls to each third party. Slots obey the same rule.
+The queues of one primary each count that share whole, since the node's spare memory is not counted at all. An answer that fits nowhere is a timeout, as on any disk.
+
+**Test.** `AnswerMemoryTest.theDisksReserveCountsAsRoomForAThirdPartysAnswers`. It made 8 calls where 300 had room.

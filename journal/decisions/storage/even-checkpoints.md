@@ -1,6 +1,6 @@
 # Even checkpoints, which yield to the log
 
-Status: in force.
+Status: partly replaced by [Checkpoints yield up to a ceiling that sinks](a-sinking-ceiling.md).
 
 ## The problem
 

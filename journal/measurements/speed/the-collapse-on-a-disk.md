@@ -21,7 +21,7 @@ The machine had a disk of 32 GiB. The next run there watched its free space:
 | From second 82, when a node first said that it was short | 0.3 to 2.3 GB, and 17% of the run's orders were refused |
 
 A retention of 60 s keeps about 90 s of orders, since a bucket is 16 s wide, the slowest calls hold expiry back, and files go only after a round. So the data is largest just before it levels, at about 4 GB a node.
-A folder in memory had a larger limit. The earlier runs recorded no free space. The kind of machine on which most were timed had 80 GB free when it was looked at later, so **a full disk probably does not explain those.** One run of `b3d71c79` there made calls 30 s late with that much room. The two causes below may explain it, and [the collapse has not ended](../../bugs/storage/checkpoints-fall-behind-on-a-starved-host.md).
+A folder in memory had a larger limit. The earlier runs recorded no free space. The kind of machine on which most were timed had 80 GB free when it was looked at later, so **a full disk probably does not explain those.** One run of `b3d71c79` there made calls 30 s late with that much room. The two causes below may explain it, and [checkpoints that yielded too much made a third](../../bugs/storage/checkpoints-fall-behind-on-a-starved-host.md).
 
 **The late calls follow.** A node that is short of disk could not spool an answer, so a third party gets only as many calls at once as memory has room for at their largest: about 50 from each group, where the peak needs 500.
 Orders that were admitted wait for those calls, and their chains hold expiry back, which keeps the disk full.

@@ -40,7 +40,7 @@ public final class CheckpointWriters implements Executor {
    * @param leads whether the node is primary of any group. If not, it has no clients to yield to.
    */
   public void review(long nowNanos, long roundNanos, long backlogBytes, boolean leads) {
-    if (roundNanos > 2 * settings.checkpointNanos() || backlogBytes > settings.checkpointBytes() * 3 / 2) {
+    if (roundNanos > 2 * settings.checkpointNanos() || backlogBytes > settings.checkpointBytes()) {
       highPriorityUntilNanos = nowNanos + HIGH_PRIORITY_NANOS;
     }
     useHighPriority = !leads || nowNanos < highPriorityUntilNanos;

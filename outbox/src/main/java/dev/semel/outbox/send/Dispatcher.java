@@ -446,8 +446,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   private boolean hasRoomForCall() {
-    return memory.hasRoomForCall()
-        && spooled.isEmpty() && hasRoomForAnswers(inFlight());
+    return memory.hasRoomForCall() && spooled.isEmpty() && hasRoomForAnswers(inFlight());
   }
 
   /**
