@@ -1,7 +1,9 @@
 package dev.semel.vsr;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.semel.vsr.message.Message.PrepareOk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,29 @@ class NormalOperationTest extends Script {
 
     assertThat(a.committed()).containsExactly("x");
     assertThat(a.replica.log().durableOp()).isLessThan(op);
+  }
+
+  @Test
+  void aRoundThatComesWithAnEntryIsAnsweredByThatEntrysAcknowledgement() {
+    sent.clear();
+    long round = a.primaryLog.requestRound();
+    long op = a.append("x");
+
+    assertThat(sentBy(b, PrepareOk.class))
+        .extracting(PrepareOk::op, PrepareOk::round)
+        .containsExactly(tuple(op, round));
+  }
+
+  @Test
+  void aRoundWaitsForStalledDisksOnlyUntilTheNextRound() {
+    List.of(a, b, c, d, e).forEach(node -> node.diskStalled = true);
+    long round = a.primaryLog.requestRound();
+    a.append("x");
+    runMillis(60);
+    assertThat(a.primaryLog.confirmedRound()).isGreaterThanOrEqualTo(round);
+
+    runMillis(2_000);
+    assertThat(a.primaryLog.inContact()).isTrue();
   }
 
   @Test

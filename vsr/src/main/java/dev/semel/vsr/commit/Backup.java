@@ -152,7 +152,7 @@ public final class Backup implements Role {
   @Override
   public void proceed() {
     long op = Math.min(matchedOp, state.log.durableOp());
-    if (state.isViewDurable() && (op > acknowledgedOp || round > echoedRound)) {
+    if (state.isViewDurable() && (op > acknowledgedOp || isEchoDue(op))) {
       long wallMillis =
           round > echoedRound ? state.host.wallMillisFor(state.primary()) : PrepareOk.NO_CLOCK;
       acknowledgedOp = op;
@@ -166,6 +166,14 @@ public final class Backup implements Role {
     } else if (isCaughtUp()) {
       state.onCaughtUp();
     }
+  }
+
+  /**
+   * One round's echo waits for an acknowledgement that is coming anyway, which saves a frame. If
+   * the disk is slow the primary soon starts another round, and that is answered at once.
+   */
+  private boolean isEchoDue(long durableOp) {
+    return round > echoedRound + (durableOp < matchedOp ? 1 : 0);
   }
 
   /**
