@@ -68,6 +68,11 @@ record BackupCounts(long sentBytes, long allocatedBytes, long storedBytes) {
       entries.addAll(
           ((Message.Prepare) MessageCodec.readInPlace(new ByteReader(frame), frame)).entries());
     }
+    apply(store, group, entries);
+  }
+
+  /** Checkpoints a group's next entries. */
+  static void apply(StateStore store, int group, List<Entry> entries) {
     if (!entries.isEmpty()) {
       Checkpoint reached = new Checkpoint(entries.getLast().op(), 1, MEMBERS);
       store.write(group, reached, Engine.apply(store.rows(group), entries).changes());

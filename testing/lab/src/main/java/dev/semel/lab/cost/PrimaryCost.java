@@ -1,5 +1,9 @@
 package dev.semel.lab.cost;
 
+import dev.semel.storage.rocks.StoreFolder;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.StateStore;
+import dev.semel.api.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
@@ -56,18 +60,20 @@ import org.jspecify.annotations.Nullable;
  * and the reads that another thread made, which show hand-offs. With {@code -DthirdParty=true},
  * payment and courier take idempotency keys. With {@code -Dbackup=FOLDER}, its last line has an
  * order's {@link BackupCounts}.
+ *
+ * <p>With {@code -Dstore=FOLDER} the groups are checkpointed into a real store, and have the
+ * headline's customers, reads and retention. Their look-ups then miss the caches as a node's do.
  */
 final class PrimaryCost {
   private static final int GROUPS = 4;
   private static final int TURN_MILLIS = Integer.getInteger("turn-millis", 3);
   private static final double ORDERS_A_TURN = 1.25 * TURN_MILLIS;
-  private static final int CUSTOMERS_A_GROUP = 50_000;
+  private static final @Nullable String STORE = System.getProperty("store");
   private static final int WARM_UP_TURNS =
-      Integer.getInteger("warm-up-millis", 36_000) / TURN_MILLIS;
+      Integer.getInteger("warm-up-millis", STORE == null ? 36_000 : 66_000) / TURN_MILLIS;
   private static final int SLICE_TURNS = 180 / TURN_MILLIS;
   private static final @Nullable String BACKUP = System.getProperty("backup");
-  private static final String BASE_64 =
-      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+  private static final int REGISTERED_A_TURN = 100;
 
   /** On a node, the rest of a turn passes through the caches between two flushes. */
   private static final int SPOILT_BYTES_A_TURN = 2 << 20;
@@ -78,6 +84,7 @@ final class PrimaryCost {
   private final Map<Long, List<Runnable>> tasksByTurn = new HashMap<>();
   private final List<Group> groups = new ArrayList<>();
   private final Thread loop = Thread.currentThread();
+  private final @Nullable StateStore store;
   private long turn;
   private long placed;
 
@@ -89,16 +96,29 @@ final class PrimaryCost {
   private long storeReads;
   private long readsOffTheLoop;
 
+  private PrimaryCost(@Nullable StateStore store) {
+    this.store = store;
+  }
+
   public static void main(String[] arguments) throws Exception {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
-    try (Applications apps = new Applications(_ -> {})) {
+    try (Applications apps = new Applications(_ -> {});
+        StoreFolder folder =
+            STORE == null ? null : StoreFolder.open(Path.of(STORE), BlockStore.Settings.DEFAULT)) {
       List<Destination> destinations =
           Stream.of("payment", "stock", "courier", "store", "notification")
               .map(PrimaryCost::destination)
               .toList();
-      PrimaryCost cost = new PrimaryCost();
+      PrimaryCost cost = new PrimaryCost(folder == null ? null : folder.store());
       var all = jars.stream().flatMap(jar -> apps.load(jar.toString(), jar).stream()).toList();
-      Engine engine = new Engine(all, Map.of(), destinations, Limits.DEFAULT);
+      Engine engine =
+          folder == null
+              ? new Engine(all, Map.of(), destinations, Limits.DEFAULT)
+              : new Engine(
+                  all,
+                  Map.of("larkfield", new Settings(Map.of("retention", "60s"))),
+                  destinations,
+                  Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(60)));
       for (int number = 0; number < GROUPS; number++) {
         cost.groups.add(cost.new Group(engine, number));
       }
@@ -129,6 +149,9 @@ final class PrimaryCost {
     nanos = otherNanos = allocatedBytes = loggedBytes = storeReads = readsOffTheLoop = 0;
     long placedBefore = placed;
     for (long end = turn + turns; turn < end; turn++) {
+      if (turn % (4_000 / TURN_MILLIS) == 0) {
+        groups.forEach(Group::checkpoint);
+      }
       otherNanos -= System.nanoTime();
       groups.forEach(Group::beforeFlush);
       for (List<Runnable> due; (due = tasksByTurn.remove(turn)) != null; ) {
@@ -163,40 +186,6 @@ final class PrimaryCost {
     tasksByTurn.computeIfAbsent(due, _ -> new ArrayList<>()).add(task);
   }
 
-  /** An order of the same shape and sizes as the lab's. */
-  private byte[] order(String id) {
-    StringJoiner items = new StringJoiner(",");
-    for (long left = Math.clamp(Math.round(logNormal(3.7, 0.9)), 1, 180); left > 0; left--) {
-      items.add(
-          "{\"sku\":\"%d\",\"quantity\":%d,\"cents\":%d}"
-              .formatted(
-                  random.nextInt(1_000_000, 10_000_000),
-                  random.nextInt(1, 5),
-                  random.nextInt(39, 1000)));
-    }
-    StringJoiner channels = new StringJoiner(",");
-    Stream.of("\"email\"", "\"sms\"", "\"push\"")
-        .filter(_ -> random.nextDouble() < 0.435)
-        .forEach(channels::add);
-    return """
-    {"id":"%s","card":"tok_%s","address":"%d Mill Lane, Derby; drop %s","items":[%s],"channels":[%s]}\
-    """
-        .formatted(id, text(22), random.nextInt(1, 400), text(100), items, channels)
-        .getBytes(UTF_8);
-  }
-
-  private String text(int length) {
-    char[] text = new char[length];
-    for (int i = 0; i < length; i++) {
-      text[i] = BASE_64.charAt(random.nextInt(BASE_64.length()));
-    }
-    return new String(text);
-  }
-
-  private double logNormal(double median, double sigma) {
-    return median * Math.exp(sigma * random.nextGaussian());
-  }
-
   private static void expectSuccess(GroupReply reply) {
     if (!(reply instanceof GroupReply.Done done && done.status() == 200)) {
       throw new IllegalStateException("a request failed: " + reply);
@@ -216,10 +205,16 @@ final class PrimaryCost {
     private long confirmedRound;
     private final long[] highestSequences = new long[8];
 
+    private final int number;
+    private final Shop shop = new Shop(random, store != null);
+    private int registered = store == null ? Shop.CUSTOMERS : 0;
+
     Group(Engine engine, int number) {
+      this.number = number;
+      Rows rows = store == null ? this : store.rows(number);
       primary =
           engine.lead(
-              new GroupId(1, number, GROUPS), this, engine.newRecoveredState(this, this), this);
+              new GroupId(1, number, GROUPS), this, engine.newRecoveredState(rows, this), this);
     }
 
     void beforeFlush() {
@@ -230,24 +225,26 @@ final class PrimaryCost {
         primary.offerFeatureLevel(Engine.FEATURE_LEVEL);
         primary.tick();
       }
-      if (turn % (4_000 / TURN_MILLIS) == 0) {
-        primary.onCheckpoint(commit);
-        log.add(new ArrayList<>());
+    }
+
+    void checkpoint() {
+      commit = lastOp;
+      if (store != null && !log.isEmpty()) {
+        BackupCounts.apply(store, number, log.removeLast());
+        store.flush();
       }
+      primary.onCheckpoint(commit);
+      log.add(new ArrayList<>());
     }
 
     void submit() {
+      for (int i = 0; i < REGISTERED_A_TURN && registered < Shop.CUSTOMERS; i++) {
+        primary.submit(shop.register(registered++), PrimaryCost::expectSuccess);
+      }
       for (double due = ORDERS_A_TURN - random.nextDouble(); due > 0; due--) {
-        String key = "c" + (1_000_000 + random.nextInt(CUSTOMERS_A_GROUP));
-        String id = HexFormat.of().toHexDigits(placed++);
-        // A node decodes each request's names, so they are not the literals.
-        String app = new String("larkfield".toCharArray());
-        String name = new String("place".toCharArray());
-        primary.submit(
-            new GroupRequest.Command(app, key, name, text(22), order(id), 0),
-            PrimaryCost::expectSuccess);
-        if (random.nextInt(10) == 0) {
-          GroupRequest read = new GroupRequest.Query(app, key, "order", Map.of("id", id));
+        primary.submit(shop.place(placed++), PrimaryCost::expectSuccess);
+        if (random.nextInt(store == null ? 10 : 4) == 0) {
+          GroupRequest read = store == null ? shop.readLastOrder() : shop.readAny();
           later(50, () -> primary.submit(read, PrimaryCost::expectSuccess));
         }
       }
@@ -257,9 +254,9 @@ final class PrimaryCost {
     public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
       double millis =
           switch (channel.destination().name()) {
-            case "payment" -> logNormal(300, 0.8);
-            case "courier" -> logNormal(200, 0.87);
-            default -> logNormal(30, 1);
+            case "payment" -> Shop.logNormal(random, 300, 0.8);
+            case "courier" -> Shop.logNormal(random, 200, 0.87);
+            default -> Shop.logNormal(random, 30, 1);
           };
       highestSequences[channel.number()] =
           Math.max(highestSequences[channel.number()], call.sequence());
@@ -334,7 +331,7 @@ final class PrimaryCost {
     @Override
     public long append(byte[] body) {
       loggedBytes += body.length;
-      if (BACKUP != null) {
+      if (BACKUP != null || store != null) {
         log.getLast().add(new Entry(lastOp + 1, 1, 1, Entry.Kind.DECISIONS, body).chainedTo(1));
       }
       return ++lastOp;
