@@ -1,5 +1,6 @@
 package dev.semel.rows;
 
+import dev.semel.base.ByteWriter;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.semel.base.ByteReader;
@@ -24,6 +25,8 @@ public final class BlockReader implements AutoCloseable {
 
   /** Buffers that grew larger than this for one block are not kept for the next. */
   private static final int KEPT_BYTES = 64 << 10;
+
+  private static final int MOST_LENGTH_BYTES = ByteWriter.varintBytes(Integer.MAX_VALUE);
 
   private static final ThreadLocal<BlockReader> OF_THREAD =
       ThreadLocal.withInitial(BlockReader::new);
@@ -57,6 +60,9 @@ public final class BlockReader implements AutoCloseable {
   private ByteReader changes = new ByteReader(plain);
   private int plainBytes;
 
+  /** How much of the open block is in {@link #plain}. */
+  private int decoded;
+
   /** The calling thread's own reader. Do not close it, or keep it from one task to the next. */
   public static BlockReader ofThread() {
     return OF_THREAD.get();
@@ -68,29 +74,50 @@ public final class BlockReader implements AutoCloseable {
 
   /** Opens a block from its dictionary and its payload. */
   public BlockReader open(byte[] dictionary, byte[] bytes, int offset, int length) {
+    openLazily(dictionary, bytes, offset, length).decodeAll();
+    return this;
+  }
+
+  /**
+   * The same, but may leave each part of it coded until that is read. If a read then throws, the
+   * block must be opened again.
+   */
+  public BlockReader openLazily(byte[] dictionary, byte[] bytes, int offset, int length) {
     Part rows = Part.of(bytes, offset, length);
     plainBytes = rows.plainBytes;
+    decoded = plainBytes;
     plain = reserve(plain, plainBytes + Lz.SLACK_BYTES);
     if (!rows.compressed) {
       System.arraycopy(bytes, rows.offset, plain, 0, plainBytes);
     } else if (plainBytes > 0 && rows.isLz(bytes)) {
       lz.begin(plainBytes);
-      lz.decodePart(bytes, rows.offset, rows.length, plain, 0, plainBytes);
+      lz.beginPart(bytes, rows.offset, rows.length);
+      decoded = 0;
     } else if (plainBytes > 0) {
       decompress(dictionary, bytes, rows, END_OF_FRAME, 0, END_OF_FRAME.length);
     }
     return this;
   }
 
+  public void decodeAll() {
+    decodeUntil(plainBytes);
+  }
+
   /** The open block's last change to a key: a value, {@link #TOMBSTONE}, or null if it has none. */
   public byte @Nullable [] find(byte[] key) {
+    return find(key, Integer.MAX_VALUE);
+  }
+
+  /** The same among the block's first so many changes. It decodes no further. */
+  public byte @Nullable [] find(byte[] key, int mostChanges) {
     int found = -1;
-    for (changes = new ByteReader(plain, 0, plainBytes); changes.hasMore(); ) {
-      int start = changes.skip(changes.varint32());
+    changes = new ByteReader(plain, 0, plainBytes);
+    for (int i = 0; i < mostChanges && changes.hasMore(); i++) {
+      int start = skipDecoded(0);
       if (Arrays.equals(plain, start, changes.position(), key, 0, key.length)) {
         found = changes.position();
       }
-      changes.skip(Math.max(0, changes.varint32() - 1));
+      skipDecoded(1);
     }
     if (found < 0) {
       return null;
@@ -102,6 +129,7 @@ public final class BlockReader implements AutoCloseable {
 
   /** Gives the open block's keys and values, oldest first. A tombstone's value is null. */
   public void forEach(BiConsumer<byte[], byte @Nullable []> action) {
+    decodeAll();
     for (changes = new ByteReader(plain, 0, plainBytes); changes.hasMore(); ) {
       action.accept(changes.bytes(), nextValue());
     }
@@ -144,6 +172,20 @@ public final class BlockReader implements AutoCloseable {
     int length = in.varint32();
     open(BlockCompressor.PLAIN.dictionary(), bytes, in.skip(length), length);
     return Arrays.copyOf(plain, plainBytes);
+  }
+
+  /** Decodes and passes a length, and so many bytes less {@code bias}. Returns where they start. */
+  private int skipDecoded(int bias) {
+    decodeUntil(changes.position() + MOST_LENGTH_BYTES);
+    int start = changes.skip(Math.max(0, changes.varint32() - bias));
+    decodeUntil(changes.position());
+    return start;
+  }
+
+  private void decodeUntil(int wanted) {
+    if (decoded < Math.min(wanted, plainBytes)) {
+      decoded = lz.decodeOn(plain, decoded, Math.min(wanted, plainBytes), plainBytes);
+    }
   }
 
   private byte @Nullable [] nextValue() {

@@ -50,9 +50,14 @@ final class LzDecoder {
    * array holds the part before it, and has {@link Lz#SLACK_BYTES} to spare.
    */
   void decodePart(byte[] bytes, int offset, int length, byte[] plain, int start, int end) {
-    if (start == end) {
-      return;
+    if (start < end) {
+      beginPart(bytes, offset, length);
+      decodeOn(plain, start, end, end);
     }
+  }
+
+  /** Starts the block's next part, which must not be empty. */
+  void beginPart(byte[] bytes, int offset, int length) {
     require(length > 0 && length <= 2 * Lz.MOST_BYTES && Lz.isMark(bytes[offset]));
     if (coded.length < length + Lz.SLACK_BYTES) {
       coded = new byte[2 * length + Lz.SLACK_BYTES];
@@ -60,11 +65,20 @@ final class LzDecoder {
     System.arraycopy(bytes, offset, coded, 0, length);
     position = Lz.MARK_BITS;
     limit = Byte.SIZE * length;
-    for (int at = start; at < end; ) {
+  }
+
+  /**
+   * Goes on from {@code start} with a part that ends at {@code end}, at least until {@code wanted},
+   * and returns how far it has come.
+   */
+  int decodeOn(byte[] plain, int start, int wanted, int end) {
+    int at = start;
+    while (at < wanted) {
       at = takeLiterals(plain, at, end);
       at = at < end ? takeMatch(plain, at, end) : at;
     }
-    require(Math.ceilDiv(position, Byte.SIZE) == length);
+    require(at < end || Math.ceilDiv(position, Byte.SIZE) * Byte.SIZE == limit);
+    return at;
   }
 
   private int takeLiterals(byte[] plain, int start, int end) {

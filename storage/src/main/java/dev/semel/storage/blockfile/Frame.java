@@ -84,6 +84,15 @@ public record Frame(
     return ShortHash.read(array, payloadOffset - (keyCount - index) * ShortHash.BYTES);
   }
 
+  /** How many of its changes come up to the last one with this hash, that one included. */
+  public int changesThrough(long hash) {
+    int count = keyCount;
+    while (count > 0 && hash(count - 1) != hash) {
+      count--;
+    }
+    return count;
+  }
+
   public byte[] payload() {
     return Arrays.copyOfRange(array, payloadOffset, payloadOffset + payloadLength);
   }

@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import java.util.Objects;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.BlockReader;
@@ -31,10 +32,11 @@ final class BlockSearch {
   private static final class OpenBlock {
     final BlockReader reader = new BlockReader();
 
-    /** Stands for the block's file, or is null while no block is open. */
+    /** Stands for the block's file, or is null while no block is open, or one is being decoded. */
     @Nullable FileIndex index;
 
     int offset;
+    @Nullable Frame frame;
   }
 
   private static final ThreadLocal<OpenBlock> OPEN = ThreadLocal.withInitial(OpenBlock::new);
@@ -71,7 +73,7 @@ final class BlockSearch {
       for (int offset = index.lastBefore(hash, each.file().length(), files);
           offset != FileIndex.ABSENT;
           offset = index.lastBefore(hash, offset, files)) {
-        byte[] value = open(each, offset).find(key);
+        byte[] value = find(each, offset, key, hash);
         if (value != null) {
           return value;
         }
@@ -146,18 +148,35 @@ final class BlockSearch {
     return offsets.subSet(fromOffset, each.file().length()).toIntArray();
   }
 
+  /** A frame lists its changes' hashes in order, so those after the key's last stay coded. */
+  private byte @Nullable [] find(IndexedFile each, int offset, byte[] key, long hash) {
+    OpenBlock open = openBlock(each, offset);
+    open.index = null;
+    byte[] value = open.reader.find(key, Objects.requireNonNull(open.frame).changesThrough(hash));
+    open.index = each.index();
+    return value;
+  }
+
   /** The reader is the calling thread's, and is valid until that thread opens another block. */
   BlockReader open(IndexedFile each, int offset) {
+    OpenBlock open = openBlock(each, offset);
+    open.index = null;
+    open.reader.decodeAll();
+    open.index = each.index();
+    return open.reader;
+  }
+
+  private OpenBlock openBlock(IndexedFile each, int offset) {
     OpenBlock open = OPEN.get();
     if (each.index().equals(open.index) && open.offset == offset) {
-      return open.reader;
+      return open;
     }
     open.index = null;
     byte[] dictionary = each.dictionaryOf(offset, files);
     Frame frame = FrameCursor.readOne(files, each.file(), offset);
-    open.reader.open(dictionary, frame.array(), frame.payloadOffset(), frame.payloadLength());
-    open.index = each.index();
+    open.reader.openLazily(dictionary, frame.array(), frame.payloadOffset(), frame.payloadLength());
     open.offset = offset;
-    return open.reader;
+    open.frame = frame;
+    return open;
   }
 }
