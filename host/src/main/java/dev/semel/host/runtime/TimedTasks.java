@@ -99,6 +99,11 @@ public final class TimedTasks implements Executor {
     }
 
     @Override
+    public void readAhead(List<byte[]> keys) {
+      rows.readAhead(keys);
+    }
+
+    @Override
     public @Nullable Row get(byte[] key) {
       return afterRead(rows.get(key));
     }

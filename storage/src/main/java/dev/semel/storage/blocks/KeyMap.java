@@ -31,7 +31,7 @@ final class KeyMap {
   /** Each slot's first cell, and last the number of cells. */
   private final int[] starts;
 
-  /** With a spare one at the end, for {@link #prefetch}. */
+  /** With a spare one at the end, for {@link #touchMarks}. */
   private final char[] marks;
 
   private final byte[] places;
@@ -84,7 +84,12 @@ final class KeyMap {
   }
 
   /** Begins to load a hash's slot into the processor's cache. The result means nothing. */
-  int prefetch(long hash) {
+  int touchSlot(long hash) {
+    return starts[ShortHash.slot(hash, slots())];
+  }
+
+  /** The same for its cells, which takes the slot first. */
+  int touchMarks(long hash) {
     int slot = ShortHash.slot(hash, slots());
     return marks[starts[slot]] + marks[starts[slot + 1]];
   }
