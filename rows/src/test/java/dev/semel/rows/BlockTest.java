@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.semel.base.ByteReader;
@@ -41,6 +42,25 @@ class BlockTest {
     assertArrayEquals(text(""), reader.open(block).find(text("a")));
     assertSame(BlockReader.TOMBSTONE, reader.find(text("b")));
     assertNull(reader.find(text("c")));
+  }
+
+  @Test
+  void aLookUpAmongTheFirstChangesNeverReachesTheBytesOfTheLast() {
+    compressor = BlockCompressor.withLz();
+    for (int i = 0; i < 30; i++) {
+      writer.add(text("key" + i % 10), i == 13 ? null : text("value " + i + " of thirty"));
+    }
+    Block block = writer.seal(1, 8, compressor);
+    byte[] bytes = block.bytes();
+    int end = block.payloadOffset() + block.payloadLength();
+    Arrays.fill(bytes, end - 8, end, (byte) 0);
+    reader.openLazily(block.dictionary(), bytes, block.payloadOffset(), block.payloadLength());
+
+    assertNull(reader.find(text("key3"), 3));
+    assertArrayEquals(text("value 3 of thirty"), reader.find(text("key3"), 13));
+    assertSame(BlockReader.TOMBSTONE, reader.find(text("key3"), 14));
+    assertArrayEquals(text("value 3 of thirty"), reader.find(text("key3"), 4));
+    assertThrows(ByteReader.Malformed.class, () -> reader.find(text("key3")));
   }
 
   @Test

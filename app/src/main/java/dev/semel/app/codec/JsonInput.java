@@ -82,6 +82,11 @@ final class JsonInput {
     return skipSpace() == 'n' && takes(NULL);
   }
 
+  /** Only a record's collections and maps may hold a null. */
+  boolean takesNullElement() {
+    return isRecord && takesNull();
+  }
+
   boolean bool() {
     boolean value = takes(TRUE);
     require(value || takes(FALSE));
@@ -161,6 +166,12 @@ final class JsonInput {
 
   /** Passes one digit or more. Their value overflows beyond 18 of them. */
   private long digits() {
+    long word = at <= bytes.length - Long.BYTES ? Words.get(bytes, at) : 0;
+    int count = Words.countDigits(word);
+    if (count > 0 && count < Long.BYTES) {
+      at += count;
+      return Words.valueOfDigits(word, count);
+    }
     int end = at;
     long value = 0;
     for (int digit; end < bytes.length && (digit = bytes[end] - '0') >= 0 && digit <= 9; end++) {

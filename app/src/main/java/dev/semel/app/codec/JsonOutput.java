@@ -197,9 +197,18 @@ final class JsonOutput {
     bytes[size++] = ',';
   }
 
+  /** A null in the place of a value. */
+  void nothing() {
+    mayLackAValue = true;
+    ascii("null");
+  }
+
   void number(long whole) {
     makeRoom(20);
-    size = NumberOutput.outputLong(whole, bytes, size);
+    size =
+        whole >= 0 && whole < Words.NINE_DIGITS
+            ? Words.setDigits(bytes, size, (int) whole)
+            : NumberOutput.outputLong(whole, bytes, size);
     bytes[size++] = ',';
   }
 

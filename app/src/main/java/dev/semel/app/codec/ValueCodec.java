@@ -23,8 +23,7 @@ interface ValueCodec {
 
   default void writeOrNull(@Nullable Object value, JsonOutput out) {
     if (value == null) {
-      out.mayLackAValue = true;
-      out.ascii("null");
+      out.nothing();
     } else {
       write(value, out);
     }

@@ -33,6 +33,30 @@ class TextByWordsTest {
   }
 
   @Test
+  void everyGroupOfDigitsIsSpeltAndReadAsTheJdkDoes() {
+    for (long scale : new long[] {1, -1, 10_000, 10_001, 10_007, 1_000_003, 99_999_999_999L}) {
+      for (long number = 0; Math.abs(number / scale) <= 10_001; number += scale) {
+        String text = Long.toString(number);
+
+        assertThat(new String(Codecs.write(number), UTF_8)).isEqualTo(text);
+        for (String after : new String[] {"", "        "}) {
+          assertThat(Codecs.readIfOrdinary((text + after).getBytes(UTF_8), Long.class, true))
+              .isEqualTo(number);
+        }
+      }
+    }
+  }
+
+  @Test
+  void onlyDigitsCountAsDigits() {
+    for (int next = 0; next < 256; next++) {
+      long word = (long) next << 16 | '7' << 8 | '0';
+
+      assertThat(Words.countDigits(word)).isEqualTo(next >= '0' && next <= '9' ? 3 : 2);
+    }
+  }
+
+  @Test
   void aTokenDiffersInAnyOfItsBytesAndInNoLaterOne() {
     for (int length = 1; length < 20; length++) {
       Token token = new Token("a".repeat(length).getBytes(UTF_8));
