@@ -68,9 +68,6 @@ public final class GroupEngine {
    */
   private static final int PARTS_OF_IDLE_TIME = 4;
 
-  /** Enough requests for their misses to overlap, and few enough for a turn to get through. */
-  private static final int READ_AHEAD = 16;
-
   /** What a primary has once it has loaded its state. */
   record Parts(
       DecisionLog log,
@@ -298,10 +295,7 @@ public final class GroupEngine {
   }
 
   private void runRequests(Parts parts, BooleanSupplier hasTime) {
-    for (int ran = 0; hasRequests() && (mustRunOne || hasTime.getAsBoolean()); ran++) {
-      if (ran % READ_AHEAD == 0) {
-        parts.runner.readAhead(requests.nextCommands(READ_AHEAD));
-      }
+    while (hasRequests() && (mustRunOne || hasTime.getAsBoolean())) {
       mustRunOne = false;
       run(parts, requests.remove());
     }

@@ -128,18 +128,6 @@ public final class RequestQueue {
     return usual.size() + crowding.size();
   }
 
-  /** The commands among the next so many requests. It leaves out the keys that crowd the queue. */
-  List<GroupRequest.Command> nextCommands(int most) {
-    List<GroupRequest.Command> commands = new ArrayList<>(Math.min(most, usual.size()));
-    Iterator<Waiting> rest = usual.iterator();
-    for (int seen = 0; seen < most && rest.hasNext(); seen++) {
-      if (rest.next().request instanceof GroupRequest.Command command) {
-        commands.add(command);
-      }
-    }
-    return commands;
-  }
-
   Waiting remove() {
     crowdingIsNext = !crowding.isEmpty() && (usual.isEmpty() || !crowdingIsNext);
     return count((crowdingIsNext ? crowding : usual).remove(), -1);

@@ -19,12 +19,6 @@ public interface Rows {
   /** Like {@link #get}, but never waits for a disk, so an event loop may call it. */
   @Nullable Row peek(byte[] key);
 
-  /**
-   * Brings into the processor's cache what a {@link #peek} at each of these keys would ask first,
-   * so that the misses overlap. It changes no result.
-   */
-  default void readAhead(List<byte[]> keys) {}
-
   /** The row with this key, or null. */
   @Nullable Row get(byte[] key);
 

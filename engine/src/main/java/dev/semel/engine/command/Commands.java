@@ -57,7 +57,6 @@ final class Commands {
   private final SettlementWaits settlements;
   private final Answers answers;
   private final HandlerFailures failures;
-  private final CommandHints hints;
   private long count;
 
   Commands(
@@ -90,15 +89,10 @@ final class Commands {
     this.settlements = settlements;
     this.answers = answers;
     this.failures = failures;
-    hints = new CommandHints(pending);
   }
 
   long count() {
     return count;
-  }
-
-  void readAhead(List<GroupRequest.Command> waiting) {
-    hints.readAhead(waiting);
   }
 
   void submit(GroupRequest.Command request, GroupApplications apps, Consumer<GroupReply> then) {
@@ -339,7 +333,6 @@ final class Commands {
 
     @Override
     public void onDecided(HandlerRun run) {
-      hints.onRun(run.decision().records());
       List<EffectId> ids = new ArrayList<>(run.calls().size());
       for (int i = 0; i < run.calls().size(); i++) {
         ids.add(run.calls().get(i).id());

@@ -1,6 +1,5 @@
 package dev.semel.engine.command;
 
-import java.util.List;
 import dev.semel.app.Handlers;
 import dev.semel.app.Worker;
 import dev.semel.engine.bars.Bars;
@@ -166,11 +165,6 @@ public final class HandlerRunner {
     } else {
       then.accept(malformed);
     }
-  }
-
-  /** Prepares the processor's cache for commands that are about to run. */
-  public void readAhead(List<GroupRequest.Command> waiting) {
-    commands.readAhead(waiting);
   }
 
   public void query(GroupRequest.Query request, Consumer<GroupReply> then) {

@@ -99,11 +99,6 @@ public final class TimedTasks implements Executor {
     }
 
     @Override
-    public void readAhead(List<byte[]> keys) {
-      rows.readAhead(keys);
-    }
-
-    @Override
     public @Nullable Row get(byte[] key) {
       return afterRead(rows.get(key));
     }

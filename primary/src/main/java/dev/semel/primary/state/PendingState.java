@@ -147,31 +147,6 @@ public final class PendingState {
     return wholeRow ? index.touchRow(hash) : index.touchCell(hash);
   }
 
-  /**
-   * Brings into the cache what a {@link #find} of each key would read, in short loops whose misses
-   * overlap. It changes the list, and its result means nothing.
-   */
-  public long readAhead(List<byte[]> keys) {
-    int[] hashes = new int[keys.size()];
-    for (int i = 0; i < hashes.length; i++) {
-      hashes[i] = RowCells.hash(KeyHash.of(keys.get(i), 0, keys.get(i).length, salt));
-    }
-    long sum = 0;
-    for (int hash : hashes) {
-      sum += index.touchCell(hash);
-    }
-    int absent = 0;
-    for (int i = 0; i < hashes.length; i++) {
-      if (index.hasHash(hashes[i])) {
-        sum += index.touchRow(hashes[i]);
-      } else {
-        keys.set(absent++, keys.get(i));
-      }
-    }
-    rows.readAhead(keys.subList(0, absent));
-    return sum;
-  }
-
   /** The most that the records of one run may come to, since all must be in memory at once. */
   public long mostRunBytes() {
     return Math.max(LEAST_RUN_BYTES, budget.bytes() / 2);

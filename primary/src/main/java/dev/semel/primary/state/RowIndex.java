@@ -116,31 +116,20 @@ final class RowIndex {
     return cells.get(cells.home(hash));
   }
 
-  /** Whether some row has this hash. */
-  boolean hasHash(int hash) {
-    return firstCellOf(hash) != 0;
-  }
-
-  private long firstCellOf(int hash) {
-    int slot = cells.home(hash);
-    while (cells.get(slot) != 0 && RowCells.hash(cells.get(slot)) != hash) {
-      slot = cells.next(slot);
-    }
-    return cells.get(slot);
-  }
-
   /** Reads the start of the first row with this hash, if there is one. */
   long touchRow(int hash) {
-    long cell = firstCellOf(hash);
-    if (cell == 0) {
-      return 0;
+    for (int slot = cells.home(hash); cells.get(slot) != 0; slot = cells.next(slot)) {
+      long cell = cells.get(slot);
+      if (RowCells.hash(cell) == hash) {
+        byte[] page = arrays[RowCells.pageId(cell)];
+        int row = RowCells.offset(cell);
+        int last = page.length - 1;
+        return page[row]
+            ^ page[Math.min(row + CACHE_LINE_BYTES, last)]
+            ^ page[Math.min(row + 2 * CACHE_LINE_BYTES, last)];
+      }
     }
-    byte[] page = arrays[RowCells.pageId(cell)];
-    int row = RowCells.offset(cell);
-    int last = page.length - 1;
-    return page[row]
-        ^ page[Math.min(row + CACHE_LINE_BYTES, last)]
-        ^ page[Math.min(row + 2 * CACHE_LINE_BYTES, last)];
+    return 0;
   }
 
   /**

@@ -16,6 +16,10 @@ final class BlockFilter {
   private final KeyMap[] keyMaps;
   private final long[][] openIndexes;
 
+  /** A sum of cells, as in {@link OpenIndex}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
+
   BlockFilter(List<Bucket> buckets, List<RowHash> rowHashes) {
     List<KeyMap> maps = new ArrayList<>();
     List<long[]> tables = new ArrayList<>();
@@ -30,50 +34,27 @@ final class BlockFilter {
     openIndexes = tables.toArray(long[][]::new);
   }
 
-  /** What the other methods take for a key. */
-  long hashOf(byte[] key) {
-    return rowHashes.length == 0 ? 0 : ShortHash.of(rowHashes[0].of(key));
-  }
-
-  /** Reads a hash's first line in each table. The result means nothing. */
-  long touch(long hash) {
-    long sum = 0;
-    for (long[] cells : openIndexes) {
-      sum += cells[ShortHash.slot(hash, cells.length)];
-    }
-    for (KeyMap map : keyMaps) {
-      sum += map.touchSlot(hash);
-    }
-    return sum;
-  }
-
-  /** Reads the lines that those lead to. The result means nothing. */
-  long touchMarks(long hash) {
-    long sum = 0;
-    for (KeyMap map : keyMaps) {
-      sum += map.touchMarks(hash);
-    }
-    return sum;
-  }
-
   /** It reads no file, takes no lock and allocates nothing. */
-  boolean mayName(byte[] key, long hash) {
-    boolean may = mayList(hash);
-    for (int i = 1; !may && i < rowHashes.length; i++) {
-      may = mayList(ShortHash.of(rowHashes[i].of(key)));
-    }
-    return may;
-  }
-
-  private boolean mayList(long hash) {
-    for (long[] cells : openIndexes) {
-      if (OpenIndex.lastEntry(cells, hash) != 0) {
-        return true;
+  boolean mayName(byte[] key) {
+    for (RowHash rowHash : rowHashes) {
+      long hash = ShortHash.of(rowHash.of(key));
+      long sum = 0;
+      for (long[] cells : openIndexes) {
+        sum += cells[ShortHash.slot(hash, cells.length)];
       }
-    }
-    for (KeyMap map : keyMaps) {
-      if (map.filesWith(hash) != 0) {
-        return true;
+      for (KeyMap map : keyMaps) {
+        sum += map.prefetch(hash);
+      }
+      prefetched = sum;
+      for (long[] cells : openIndexes) {
+        if (OpenIndex.lastEntry(cells, hash) != 0) {
+          return true;
+        }
+      }
+      for (KeyMap map : keyMaps) {
+        if (map.filesWith(hash) != 0) {
+          return true;
+        }
       }
     }
     return false;

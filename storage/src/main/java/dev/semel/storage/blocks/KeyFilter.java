@@ -47,10 +47,6 @@ final class KeyFilter {
     return keys > (long) words.length * KEYS_PER_WORD;
   }
 
-  long touch(long hash) {
-    return words[wordOf(hash)];
-  }
-
   boolean mayContain(long hash) {
     long bits = bitsOf(hash);
     return (words[wordOf(hash)] & bits) == bits;

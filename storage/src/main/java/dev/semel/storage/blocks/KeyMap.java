@@ -31,7 +31,7 @@ final class KeyMap {
   /** Each slot's first cell, and last the number of cells. */
   private final int[] starts;
 
-  /** With a spare one at the end, for {@link #touchMarks}. */
+  /** With a spare one at the end, for {@link #prefetch}. */
   private final char[] marks;
 
   private final byte[] places;
@@ -84,12 +84,7 @@ final class KeyMap {
   }
 
   /** Begins to load a hash's slot into the processor's cache. The result means nothing. */
-  int touchSlot(long hash) {
-    return starts[ShortHash.slot(hash, slots())];
-  }
-
-  /** The same for its cells, which takes the slot first. */
-  int touchMarks(long hash) {
+  int prefetch(long hash) {
     int slot = ShortHash.slot(hash, slots());
     return marks[starts[slot]] + marks[starts[slot + 1]];
   }

@@ -52,12 +52,6 @@ final class PermanentKeys {
    * The rows that sort before applications' hold the group's effects. Few are read by key, and they
    * come and go all the time, which would keep a small filter nearly full.
    */
-  /** Reads what {@link #mayContain} would for a {@link KeyFilter#hash}. The result means nothing. */
-  long touch(long hash) {
-    KeyFilter present = filter;
-    return present == null ? 0 : present.touch(hash);
-  }
-
   private static boolean isFiltered(byte[] key) {
     return key.length > 0 && Byte.toUnsignedInt(key[0]) >= Row.APPLICATION;
   }

@@ -79,9 +79,6 @@ final class StoredGroup implements Rows {
   /** Only a primary peeks, so this shows which groups need their key maps. */
   private volatile boolean peeked;
 
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the reads.
-  private long readAheadSum;
-
   StoredGroup(
       int number, @Nullable GroupState stored, BlockFolder folder, PermanentRows permanent) {
     this.number = number;
@@ -307,45 +304,18 @@ final class StoredGroup implements Rows {
 
   /** Reading from the page cache costs less than waking a reader, and holds up no busy key. */
   private @Nullable Row peekAt(GroupState seen, byte[] key) {
-    BlockFilter blocks = seen.blockFilter();
-    long hash = blocks == null ? 0 : blocks.hashOf(key);
-    // Every table is read before any answer is awaited, so that their cache misses overlap.
-    long sum = hot.touch(hot.tagOf(key)) + keys.touch(KeyFilter.hash(key));
-    readAheadSum = blocks == null ? sum : sum + blocks.touch(hash) + blocks.touchMarks(hash);
+    // The filter is asked first, so that its cache miss overlaps with that of the hot rows.
+    boolean mayBeOrdered = keys.mayContain(key);
     byte[] value = hot.find(key, cachedFiles);
     if (value != null) {
       return new Row(key, value, Row.PERMANENT);
     }
-    Row row = keys.mayContain(key) ? permanent.peek(seen.generation(), key) : null;
-    if (row != null || (blocks == null ? seen.buckets().isEmpty() : !blocks.mayName(key, hash))) {
+    Row row = mayBeOrdered ? permanent.peek(seen.generation(), key) : null;
+    BlockFilter blocks = seen.blockFilter();
+    if (row != null || (blocks == null ? seen.buckets().isEmpty() : !blocks.mayName(key))) {
       return row;
     }
     return blocks == null ? NOT_IN_MEMORY : cachedSearch.find(seen, key);
-  }
-
-  @Override
-  public void readAhead(List<byte[]> wanted) {
-    GroupState seen = state;
-    BlockFilter blocks = seen == null ? null : seen.blockFilter();
-    if (blocks == null) {
-      return;
-    }
-    HotRows rows = hot;
-    long[] hashes = new long[3 * wanted.size()];
-    for (int i = 0; i < hashes.length; i += 3) {
-      byte[] key = wanted.get(i / 3);
-      hashes[i] = blocks.hashOf(key);
-      hashes[i + 1] = rows.tagOf(key);
-      hashes[i + 2] = KeyFilter.hash(key);
-    }
-    long sum = 0;
-    for (int i = 0; i < hashes.length; i += 3) {
-      sum += blocks.touch(hashes[i]) + rows.touch(hashes[i + 1]) + keys.touch(hashes[i + 2]);
-    }
-    for (int i = 0; i < hashes.length; i += 3) {
-      sum += blocks.touchMarks(hashes[i]);
-    }
-    readAheadSum = sum;
   }
 
   /** A row that moves between a block and the permanent rows may be in neither for a moment. */

@@ -89,16 +89,6 @@ public final class HotRows {
     return transientValue == null ? files.transientValue(source) : transientValue;
   }
 
-  /** What {@link #touch} takes for a key. */
-  public long tagOf(byte[] key) {
-    return log == null ? 0 : log.index().tagOf(key);
-  }
-
-  /** Reads the cell at which {@link #find} would start. The result means nothing. */
-  public long touch(long tag) {
-    return log == null ? 0 : log.index().touch(tag);
-  }
-
   /** The log's first {@code limit} rows with {@code from <= key < until}, in key order. */
   public List<Row> scan(byte[] from, byte[] until, int limit, FileBytes source) {
     return log == null ? List.of() : RowLogOrder.scan(log, from, until, limit, source);

@@ -81,7 +81,7 @@ final class RowLogIndex {
     }
   }
 
-  long tagOf(byte[] key) {
+  private long tagOf(byte[] key) {
     return KeyHash.of(key, 0, key.length, salt) & tagMask;
   }
 
@@ -108,11 +108,6 @@ final class RowLogIndex {
       }
       rows += count;
     }
-  }
-
-  long touch(long tag) {
-    long[] table = cells;
-    return table[homeOf(tag, table)];
   }
 
   void prefetch(long[] wanted, int count) {
