@@ -42,7 +42,7 @@ public record RowHash(long secret, long mask) {
    * A family is a tag byte, two fields that each start with their length as a varint, and a kind
    * byte. A key that is too short for that is a family of its own.
    */
-  private static int familyLength(byte[] array, int offset, int length) {
+  static int familyLength(byte[] array, int offset, int length) {
     long at = 1;
     for (int field = 0; field < 2; field++) {
       long fieldLength = 0;

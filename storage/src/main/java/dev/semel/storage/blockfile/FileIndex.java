@@ -1,5 +1,6 @@
 package dev.semel.storage.blockfile;
 
+import java.util.function.LongConsumer;
 import java.util.function.IntConsumer;
 
 /** Finds a file's frames by the {@link ShortHash} of a key in them. Any thread may call. */
@@ -14,4 +15,7 @@ public sealed interface FileIndex permits OpenIndex, SortedIndex {
 
   /** The offsets of the frames that hold dictionaries, in order. */
   int[] dictionaries();
+
+  /** Gives each hash once. It may give those of blocks that are added meanwhile. */
+  void forEachHash(LongConsumer action);
 }

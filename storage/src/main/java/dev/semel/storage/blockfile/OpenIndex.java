@@ -1,5 +1,6 @@
 package dev.semel.storage.blockfile;
 
+import java.util.function.LongConsumer;
 import dev.semel.base.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -161,6 +162,17 @@ public final class OpenIndex implements FileIndex {
     for (long entry : copyEntries(new long[entries()])) {
       if (hashOf(entry) >= leastHash && hashOf(entry) <= greatestHash) {
         offsets.accept(offsetOf(entry));
+      }
+    }
+  }
+
+  @Override
+  public void forEachHash(LongConsumer action) {
+    long[] table = cells;
+    for (int at = 0; at < table.length; at++) {
+      long cell = (long) CELLS.getAcquire(table, at);
+      if (cell != 0) {
+        action.accept(hashOf(cell));
       }
     }
   }

@@ -127,6 +127,7 @@ public final class SortedIndex implements FileIndex {
   }
 
   /** Gives its different hashes. It reads the whole index from the disk, and so checks it. */
+  @Override
   public void forEachHash(LongConsumer action) {
     Summary summary = readSummary(folder);
     long[] previous = {Long.MIN_VALUE};

@@ -23,7 +23,15 @@ final class KeyFilter {
   private volatile long keys;
 
   KeyFilter(long presentKeys) {
-    words = new long[Math.toIntExact(bytesFor(presentKeys) / Long.BYTES)];
+    this(new long[Math.toIntExact(bytesFor(presentKeys) / Long.BYTES)]);
+  }
+
+  private KeyFilter(long[] words) {
+    this.words = words;
+  }
+
+  static KeyFilter ofWords(long count) {
+    return new KeyFilter(new long[Math.toIntExact(count)]);
   }
 
   static long bytesFor(long presentKeys) {
@@ -44,7 +52,11 @@ final class KeyFilter {
   }
 
   boolean isFull() {
-    return keys > (long) words.length * KEYS_PER_WORD;
+    return hasMoreThan(KEYS_PER_WORD);
+  }
+
+  boolean hasMoreThan(int keysPerWord) {
+    return keys > (long) words.length * keysPerWord;
   }
 
   boolean mayContain(long hash) {

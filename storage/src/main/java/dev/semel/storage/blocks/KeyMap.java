@@ -122,7 +122,7 @@ final class KeyMap {
 
   private static long[] hashesOf(IndexedFile sealed) {
     LongArrayList hashes = new LongArrayList(sealed.file().keys());
-    ((SortedIndex) sealed.index()).forEachHash(hashes::add);
+    sealed.index().forEachHash(hashes::add);
     hashes.trim();
     return hashes.elements();
   }

@@ -22,7 +22,8 @@ import java.util.function.ToLongFunction;
  *
  * <p>The indexes of open files come out of the same budget first, since no group can do without
  * them. If they take over half of it, the groups with the largest seal their files early. The
- * indexes of row logs may take a quarter.
+ * indexes of row logs may take a quarter. The {@link ExpiringKeys} of the groups that it leads only
+ * save time, so they get what is left at the end.
  */
 final class KeyMapBudget {
   /** A group counts as led for this long after a peek. */
@@ -111,6 +112,18 @@ final class KeyMapBudget {
       room -= claim.bytes;
       if (step == null && claim.needsMapping) {
         step = claim.group::map;
+      }
+    }
+    for (Claim claim : claims) {
+      StoredGroup group = claim.group;
+      long bytes = claim.led && claim.mapped ? group.expiringKeyBytes() : Long.MAX_VALUE;
+      if (bytes > room) {
+        group.dropExpiringKeys();
+        continue;
+      }
+      room -= bytes;
+      if (step == null && group.needsExpiringKeys()) {
+        step = group::filterExpiringKeys;
       }
     }
     ledWithoutRoom = withoutRoom;

@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.rows.KeyShape;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.storage.OrderedStore;
@@ -38,6 +39,9 @@ final class PermanentKeys {
   private long counted = UNCOUNTED;
   private long changesSinceCount;
 
+  /** The {@link KeyShape} of every key that any of its filters has had. */
+  private volatile long shapes;
+
   PermanentKeys(PermanentRows rows) {
     this.rows = rows;
   }
@@ -45,7 +49,9 @@ final class PermanentKeys {
   /** Read the group's state first, and check afterwards that it is still the same. */
   boolean mayContain(byte[] key) {
     KeyFilter present = filter;
-    return present == null || !isFiltered(key) || present.mayContain(KeyFilter.hash(key));
+    return present == null
+        || !isFiltered(key)
+        || ((shapes & KeyShape.bitOf(key)) != 0 && present.mayContain(KeyFilter.hash(key)));
   }
 
   /**
@@ -78,10 +84,13 @@ final class PermanentKeys {
     changesSinceCount += changes.size();
     long[] hashes = new long[changes.size()];
     int count = 0;
+    long newShapes = 0;
     for (Change change : changes) {
+      newShapes |= isFiltered(change.key()) ? KeyShape.bitOf(change.key()) : 0;
       hashes[count] = KeyFilter.hash(change.key());
       count += change.value() != null && isFiltered(change.key()) ? 1 : 0;
     }
+    addShapes(newShapes);
     addTo(filter, hashes, count);
     addTo(building, hashes, count);
   }
@@ -125,9 +134,12 @@ final class PermanentKeys {
   private void fill(KeyFilter next, int generation) {
     long[] hashes = new long[HASHES_A_BATCH];
     int count = 0;
+    long newShapes = 0;
     try (OrderedStore.Cursor cursor = rows.openCursor(generation)) {
       while (cursor.next()) {
-        hashes[count++] = KeyFilter.hash(PermanentRows.rowKey(cursor));
+        byte[] key = PermanentRows.rowKey(cursor);
+        newShapes |= KeyShape.bitOf(key);
+        hashes[count++] = KeyFilter.hash(key);
         if (count == hashes.length) {
           addTo(next, hashes, count);
           count = 0;
@@ -135,6 +147,7 @@ final class PermanentKeys {
       }
     }
     synchronized (this) {
+      addShapes(newShapes);
       addTo(next, hashes, count);
       if (next.equals(building)) {
         filter = next;
@@ -142,6 +155,10 @@ final class PermanentKeys {
         counted = UNCOUNTED;
       }
     }
+  }
+
+  private synchronized void addShapes(long more) {
+    shapes |= more;
   }
 
   private synchronized void addTo(@Nullable KeyFilter target, long[] hashes, int count) {

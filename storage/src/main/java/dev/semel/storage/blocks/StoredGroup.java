@@ -52,6 +52,7 @@ final class StoredGroup implements Rows {
   private final BlockFolder folder;
   private final PermanentRows permanent;
   private final PermanentKeys keys;
+  private final ExpiringKeys expiring = new ExpiringKeys();
   private final BlockSearch search;
   private final FileBytes cachedFiles;
   private final BlockSearch cachedSearch;
@@ -139,6 +140,7 @@ final class StoredGroup implements Rows {
     GroupState after =
         GroupState.of(generation, checkpoint, watermark, buckets, before.mapped())
             .withHot(next.rows().files());
+    expiring.add(changes.blocks());
     commit(after, batch, next);
     followers.forEach(follower -> follower.afterWrite(after));
     folder.release(writer.unneeded());
@@ -157,6 +159,7 @@ final class StoredGroup implements Rows {
     GroupState before = state;
     followers.forEach(Follower::pin);
     keys.reset();
+    expiring.drop();
     HotRows rows = next == null ? HotRows.NONE : HotRows.load(next.hot(), folder);
     commit(next, permanent.newBatch(), new HotRows.Next(rows, List.of(), () -> {}));
     if (before != null) {
@@ -271,6 +274,41 @@ final class StoredGroup implements Rows {
     }
   }
 
+  /** The heap that its {@link ExpiringKeys} take, or would take. */
+  long expiringKeyBytes() {
+    GroupState seen = committed;
+    return seen == null ? 0 : expiring.bytes(seen);
+  }
+
+  boolean needsExpiringKeys() {
+    GroupState seen = committed;
+    return seen != null && expiring.needsFilter(seen);
+  }
+
+  /** The indexes are read without the monitor, so that a large group's checkpoints do not wait. */
+  void filterExpiringKeys() {
+    List<BlockFile> held = new ArrayList<>();
+    try {
+      Runnable scan =
+          whileStill(
+              seen -> {
+                if (seen == null) {
+                  return () -> {};
+                }
+                folder.hold(seen.files());
+                held.addAll(seen.files());
+                return expiring.beginFilter(seen);
+              });
+      scan.run();
+    } finally {
+      folder.release(held);
+    }
+  }
+
+  void dropExpiringKeys() {
+    expiring.drop();
+  }
+
   void unmap() {
     keys.dropFilter();
     changeMaps(GroupState::withoutMaps);
@@ -304,16 +342,17 @@ final class StoredGroup implements Rows {
 
   /** Reading from the page cache costs less than waking a reader, and holds up no busy key. */
   private @Nullable Row peekAt(GroupState seen, byte[] key) {
-    // The filter is asked first, so that its cache miss overlaps with that of the hot rows.
-    boolean mayBeOrdered = keys.mayContain(key);
     byte[] value = hot.find(key, cachedFiles);
     if (value != null) {
       return new Row(key, value, Row.PERMANENT);
     }
-    Row row = mayBeOrdered ? permanent.peek(seen.generation(), key) : null;
-    BlockFilter blocks = seen.blockFilter();
-    if (row != null || (blocks == null ? seen.buckets().isEmpty() : !blocks.mayName(key))) {
+    Row row = keys.mayContain(key) ? permanent.peek(seen.generation(), key) : null;
+    if (row != null || !expiring.mayName(key)) {
       return row;
+    }
+    BlockFilter blocks = seen.blockFilter();
+    if (blocks == null ? seen.buckets().isEmpty() : !blocks.mayName(key)) {
+      return null;
     }
     return blocks == null ? NOT_IN_MEMORY : cachedSearch.find(seen, key);
   }
@@ -398,6 +437,7 @@ final class StoredGroup implements Rows {
 
   private void commit(@Nullable GroupState next, OrderedStore.Batch batch, HotRows.Next hotRows) {
     GroupState before = state;
+    expiring.keepOnlyFor(next == null ? List.of() : next.rowHashes());
     state = next;
     permanent.commit(number, before, next, batch);
     hot = hotRows.rows();

@@ -1,5 +1,6 @@
 package dev.semel.storage.hot;
 
+import dev.semel.rows.KeyShape;
 import static dev.semel.storage.hot.RowBytes.OFFSET_LIMIT;
 
 import dev.semel.rows.KeyHash;
@@ -34,6 +35,10 @@ final class RowLogIndex {
 
   private final long tagMask;
   private volatile long[] cells;
+
+  /** The {@link KeyShape} of every row. */
+  private volatile long shapes;
+
   private int tags;
   private int markers;
   private int rows;
@@ -58,7 +63,7 @@ final class RowLogIndex {
 
   /** The offset of the last row that has this key's tag, or -1. */
   int lastOf(byte[] key) {
-    return lastOf(tagOf(key));
+    return (shapes & KeyShape.bitOf(key)) == 0 ? -1 : lastOf(tagOf(key));
   }
 
   int lastOf(long tag) {
@@ -95,9 +100,12 @@ final class RowLogIndex {
     long[] batch = new long[BATCH];
     for (int row = 0; row < length; ) {
       int count = 0;
+      long allShapes = shapes;
       for (; count < BATCH && row < length; row = bytes.end(row)) {
+        allShapes |= KeyShape.bitOf(bytes.array(), row + RowBytes.HEAD_BYTES, bytes.keyLength(row));
         batch[count++] = tagOf(bytes, row) | (bytes.isMarker(row) ? MARKER : 0) | (start + row + 1);
       }
+      shapes = allShapes;
       long[] table = tableFor(tags + count);
       prefetch(batch, count);
       for (int i = 0; i < count; i++) {

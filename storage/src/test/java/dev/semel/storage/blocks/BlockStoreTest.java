@@ -156,6 +156,49 @@ class BlockStoreTest {
   }
 
   @Test
+  void onlyALedGroupFiltersItsExpiringKeysAndItMissesNoneAsTheyGrow() throws Exception {
+    StoreRig rig = filled(10);
+    StoredGroup group = (StoredGroup) rig.store.rows(0);
+    rig.maintain();
+    assertThat(group.needsExpiringKeys()).isTrue();
+
+    int filters = 0;
+    for (int blocks = 10; blocks < 2_000; blocks *= 2) {
+      assertThat(IntStream.range(0, blocks * ROWS_A_BLOCK)).allMatch(it -> group.peek(key(it)) != null);
+      filters += group.needsExpiringKeys() ? 1 : 0;
+      rig.maintain();
+      assertThat(group.needsExpiringKeys()).isFalse();
+      write(rig, 0, blocks, 2 * blocks);
+    }
+    assertThat(filters).isGreaterThan(1);
+  }
+
+  @Test
+  void aFilterHasTheKeysThatCameWhileItWasBuiltAndFewOthers() throws Exception {
+    ExpiringKeys keys = new ExpiringKeys();
+    Runnable scan = keys.beginFilter(((StoredGroup) filled(1_000).store.rows(0)).committed());
+    keys.add(blocks(1_000, 1_010));
+    scan.run();
+
+    assertThat(IntStream.range(0, 1_010 * ROWS_A_BLOCK)).allMatch(it -> keys.mayName(key(it)));
+    assertThat(IntStream.range(-5_000, 0).filter(it -> keys.mayName(key(it)))).hasSizeLessThan(100);
+    keys.keepOnlyFor(List.of(new RowHash(9, -1), RowHash.UNKEYED));
+    assertThat(IntStream.range(-5_000, 0)).allMatch(it -> keys.mayName(key(it)));
+  }
+
+  @Test
+  void aFilterHidesNoKeyOfAnInstalledSnapshot() throws Exception {
+    StoreRig rig = filled(10);
+    Rows rows = rig.store.rows(0);
+    coldPeeks(rig, 0);
+    rig.maintain();
+    assertThat(((StoredGroup) rows).needsExpiringKeys()).isFalse();
+    Model.copy(filled(100).store, rig.store, 0);
+
+    assertThat(IntStream.range(0, 100 * ROWS_A_BLOCK)).allMatch(it -> rows.peek(key(it)) != null);
+  }
+
+  @Test
   void aPeekReadsARowOnlyFromThePageCache() throws Exception {
     StoreRig rig = filled(1_000);
     rig.maintain();
