@@ -53,6 +53,9 @@ public final class Codecs {
     }
   }
 
+  /** Most sets are small, and are read only to be written again. */
+  private static final int FIRST_SET_CAPACITY = 4;
+
   private static final ClassValue<Vetted> BY_CLASS =
       new ClassValue<>() {
         @Override
@@ -342,16 +345,15 @@ public final class Codecs {
       requireOrderOfOneClass(type);
       ValueCodec elements = of(type.getContentType(), format);
       Class<?> element = type.getContentType().getRawClass();
-      if (type.isMapLikeType()) {
-        return map(type, elements);
+      boolean mayClash =
+          type.isTypeOrSubTypeOf(Set.class) && !element.isEnum() && Scalars.of(element) == null;
+      if (raw == List.class || raw == Set.class) {
+        return Containers.readable(
+            elements,
+            mayClash,
+            raw == List.class ? ArrayList::new : () -> new LinkedHashSet<>(FIRST_SET_CAPACITY));
       }
-      boolean isSet = type.isTypeOrSubTypeOf(Set.class);
-      var held =
-          new Containers.Elements(
-              elements, isSet, isSet && !element.isEnum() && Scalars.of(element) == null);
-      return raw == List.class || raw == Set.class
-          ? Containers.readable(held)
-          : Containers.collection(held);
+      return type.isMapLikeType() ? map(type, elements) : Containers.collection(elements, mayClash);
     } else if (raw == Object.class || raw == Number.class) {
       requireNoFormat(format);
       return (value, out) -> UNDECLARED.get(value.getClass()).write(value, out);

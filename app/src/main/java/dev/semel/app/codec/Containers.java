@@ -102,21 +102,40 @@ final class Containers {
   }
 
   /**
-   * What a collection holds.
+   * A collection.
    *
-   * @param mayClash whether it is a set in which two elements can have the same JSON, as 1 and 1L
-   *     have
+   * @param elementsMayClash whether it is a set in which two elements can have the same JSON, as 1
+   *     and 1L have
    */
-  record Elements(ValueCodec codec, boolean isSet, boolean mayClash) {}
-
-  static ValueCodec collection(Elements elements) {
-    return (ValueCodec) HiddenClass.copyOf(CollectionCodec.class, elements);
+  static ValueCodec collection(ValueCodec elements, boolean elementsMayClash) {
+    return (collection, out) -> {
+      requireOnlyElements(collection);
+      Set<ByteBuffer> written = elementsMayClash && out.isRecord() ? new HashSet<>() : null;
+      out.open('[');
+      for (Object element : (Collection<?>) collection) {
+        int start = out.size();
+        elements.writeOrNull(element, out);
+        if (written != null && !written.add(out.since(start))) {
+          throw new NotStorable(
+              "has a set in which two elements would read back as one", "Use a List");
+        }
+      }
+      out.close(']');
+    };
   }
 
-  /** A codec for a {@code List} or a {@code Set}. */
-  static ValueCodec readable(Elements elements) {
-    ValueCodec codec = collection(elements);
-    return new ValueCodec.WithReader(codec, codec::read);
+  /** A codec for a {@code List} or a {@code Set}, which {@code empty} makes. */
+  static ValueCodec readable(
+      ValueCodec elements, boolean elementsMayClash, Supplier<Collection<@Nullable Object>> empty) {
+    return new ValueCodec.WithReader(
+        collection(elements, elementsMayClash),
+        in -> {
+          Collection<@Nullable Object> all = empty.get();
+          for (boolean more = in.open('[', ']'); more; more = in.next(']')) {
+            JsonInput.require(all.add(element(in, elements)));
+          }
+          return all;
+        });
   }
 
   /**
@@ -138,7 +157,7 @@ final class Containers {
       Map<String, @Nullable Object> all = new LinkedHashMap<>();
       for (boolean more = in.open('{', '}'); more; more = in.next('}')) {
         int before = all.size();
-        all.put(in.name(), in.takesNullElement() ? null : values.read(in));
+        all.put(in.name(), element(in, values));
         JsonInput.require(all.size() > before);
       }
       return all;
@@ -162,9 +181,12 @@ final class Containers {
     }
   }
 
-  static void requireOnlyElements(Object container) {
+  private static @Nullable Object element(JsonInput in, ValueCodec codec) {
+    return in.isRecord && in.takesNull() ? null : codec.read(in);
+  }
+
+  private static void requireOnlyElements(Object container) {
     if (container.getClass() != ArrayList.class
-        && !(container instanceof EnumSet<?>)
         && IS_SORTED.get(container.getClass())
         && (container instanceof SortedSet<?> set
                 ? set.comparator()

@@ -1,8 +1,5 @@
 package dev.semel.app.codec;
 
-import java.util.Objects;
-import java.io.InputStream;
-import java.io.IOException;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.constant.ConstantDescs.CD_List;
@@ -70,39 +67,15 @@ final class HiddenClass {
   }
 
   Object newInstance() {
-    return instanceOf(ClassFile.of().build(self, this::build), constants);
-  }
-
-  /**
-   * An object of a new class with a template's code. The JVM profiles and compiles each copy by
-   * itself, and takes what {@link #dataOf} gives it for a constant.
-   */
-  static Object copyOf(Class<?> template, Object data) {
-    try (InputStream code = template.getResourceAsStream(template.getSimpleName() + ".class")) {
-      return instanceOf(Objects.requireNonNull(code).readAllBytes(), data);
-    } catch (IOException e) {
-      throw new LinkageError("the code of " + template.getName() + " cannot be read", e);
-    }
-  }
-
-  /** What the calling copy of a template was made with. */
-  static <T> T dataOf(MethodHandles.Lookup copy, Class<T> type) {
-    try {
-      return MethodHandles.classData(copy, DEFAULT_NAME, type);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("a class cannot read its own data", e);
-    }
-  }
-
-  private static Object instanceOf(byte[] code, Object data) {
+    byte[] bytes = ClassFile.of().build(self, this::build);
     try {
       return MethodHandles.lookup()
-          .defineHiddenClassWithClassData(code, data, true)
+          .defineHiddenClassWithClassData(bytes, constants, true)
           .lookupClass()
           .getDeclaredConstructor()
           .newInstance();
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("a codec's class cannot be made", e);
+      throw new LinkageError("a subclass of " + base.getName() + " cannot be made", e);
     }
   }
 

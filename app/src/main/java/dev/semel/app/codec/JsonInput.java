@@ -82,11 +82,6 @@ final class JsonInput {
     return skipSpace() == 'n' && takes(NULL);
   }
 
-  /** Only a record's collections and maps may hold a null. */
-  boolean takesNullElement() {
-    return isRecord && takesNull();
-  }
-
   boolean bool() {
     boolean value = takes(TRUE);
     require(value || takes(FALSE));

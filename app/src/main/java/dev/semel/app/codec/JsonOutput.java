@@ -197,12 +197,6 @@ final class JsonOutput {
     bytes[size++] = ',';
   }
 
-  /** A null in the place of a value. */
-  void nothing() {
-    mayLackAValue = true;
-    ascii("null");
-  }
-
   void number(long whole) {
     makeRoom(20);
     size =

@@ -23,7 +23,8 @@ interface ValueCodec {
 
   default void writeOrNull(@Nullable Object value, JsonOutput out) {
     if (value == null) {
-      out.nothing();
+      out.mayLackAValue = true;
+      out.ascii("null");
     } else {
       write(value, out);
     }
