@@ -214,6 +214,7 @@
 | [Hot rows stay out of RocksDB](storage/hot-rows.md) | in force |
 | [Keeping only what a chain has used](storage/kept-records.md) | in force |
 | [Late work and effects in flight, at no extra cost](storage/recent-effects-written-once.md) | in force |
+| [One filter for new keys](storage/one-filter-for-new-keys.md) | in force |
 | [One index for a primary's rows](storage/rows-in-memory.md) | in force |
 | [What grows with a store](storage/large-stores.md) | in force |
 | [Even checkpoints, which yield to the log](storage/even-checkpoints.md) | partly replaced |

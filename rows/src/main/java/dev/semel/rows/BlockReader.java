@@ -1,9 +1,9 @@
 package dev.semel.rows;
 
-import dev.semel.base.ByteWriter;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.semel.storage.blockfile;
 
-import java.util.function.LongConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /** Finds a file's frames by the {@link ShortHash} of a key in them. Any thread may call. */
 public sealed interface FileIndex permits OpenIndex, SortedIndex {

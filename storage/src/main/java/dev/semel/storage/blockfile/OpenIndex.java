@@ -1,6 +1,5 @@
 package dev.semel.storage.blockfile;
 
-import java.util.function.LongConsumer;
 import dev.semel.base.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * The index of a file that is still being appended to, in memory. An entry is one long: a hash, and

@@ -35,7 +35,8 @@ final class ExpiringKeys {
   /** False only if no block names the key. */
   boolean mayName(byte[] key) {
     Filter present = filter;
-    return present == null || present.keys.mayContain(spread(ShortHash.of(present.rowHash.of(key))));
+    return present == null
+        || present.keys.mayContain(spread(ShortHash.of(present.rowHash.of(key))));
   }
 
   /** Whether a state should get a new filter. One with rows of two hashes gets none. */

@@ -3,7 +3,6 @@ package dev.semel.storage.blocks;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.ShortHash;
-import dev.semel.storage.blockfile.SortedIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

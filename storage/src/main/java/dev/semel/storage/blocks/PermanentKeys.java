@@ -1,7 +1,7 @@
 package dev.semel.storage.blocks;
 
-import dev.semel.rows.KeyShape;
 import dev.semel.rows.Change;
+import dev.semel.rows.KeyShape;
 import dev.semel.rows.Row;
 import dev.semel.storage.OrderedStore;
 import java.util.List;

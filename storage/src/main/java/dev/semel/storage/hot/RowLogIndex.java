@@ -1,9 +1,9 @@
 package dev.semel.storage.hot;
 
-import dev.semel.rows.KeyShape;
 import static dev.semel.storage.hot.RowBytes.OFFSET_LIMIT;
 
 import dev.semel.rows.KeyHash;
+import dev.semel.rows.KeyShape;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

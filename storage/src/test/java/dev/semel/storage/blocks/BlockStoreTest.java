@@ -164,7 +164,8 @@ class BlockStoreTest {
 
     int filters = 0;
     for (int blocks = 10; blocks < 2_000; blocks *= 2) {
-      assertThat(IntStream.range(0, blocks * ROWS_A_BLOCK)).allMatch(it -> group.peek(key(it)) != null);
+      assertThat(IntStream.range(0, blocks * ROWS_A_BLOCK))
+          .allMatch(it -> group.peek(key(it)) != null);
       filters += group.needsExpiringKeys() ? 1 : 0;
       rig.maintain();
       assertThat(group.needsExpiringKeys()).isFalse();

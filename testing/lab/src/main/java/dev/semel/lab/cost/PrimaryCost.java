@@ -1,12 +1,9 @@
 package dev.semel.lab.cost;
 
-import dev.semel.storage.rocks.StoreFolder;
-import dev.semel.storage.blocks.BlockStore;
-import dev.semel.storage.StateStore;
-import dev.semel.api.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
+import dev.semel.api.Settings;
 import dev.semel.engine.Engine;
 import dev.semel.engine.GroupEngine;
 import dev.semel.format.Range;
@@ -31,6 +28,9 @@ import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.server.apps.Applications;
+import dev.semel.storage.StateStore;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.rocks.StoreFolder;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
@@ -39,12 +39,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

@@ -62,7 +62,10 @@ final class Shop {
   private GroupRequest readOrder(int age) {
     int at = (placed - 1 - age) % RETAINED_ORDERS;
     return new GroupRequest.Query(
-        "larkfield", key(customers[at]), "order", Map.of("id", HexFormat.of().toHexDigits(ids[at])));
+        "larkfield",
+        key(customers[at]),
+        "order",
+        Map.of("id", HexFormat.of().toHexDigits(ids[at])));
   }
 
   private int drawCustomer() {
