@@ -54,10 +54,16 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** Tasks that keep queueing others must let the sockets be read after this long. */
   private static final long TASKS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** The same for the tasks that come before the end of a turn, which are part of its input. */
+  private static final long INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int TASKS_A_CLOCK_READING = 64;
+
   private final long longestIntervalNanos;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> laterInTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> beforeSockets = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> dueTimers = new ArrayDeque<>();
   private final Poll poll = new Poll();
   private final Beat beat;
 
@@ -122,7 +128,11 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     LockSupport.unpark(sleeper);
   }
 
-  /** From any thread: sets the least time from one turn to the next, whatever the load. */
+  /**
+   * From any thread: sets the least time from one turn to the next, whatever the load. Unless that
+   * is 0, timers then come last in a turn, so that its end is not kept waiting by all that have
+   * gathered.
+   */
   public void setInterval(long nanos) {
     givenIntervalNanos = nanos;
   }
@@ -203,16 +213,6 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    if (!endOfTurn.isEmpty()) {
-      for (int count = endOfTurn.size(); count > 0; count--) {
-        endTurnWith(endOfTurn.remove());
-      }
-      runAllTasks(TASKS_NANOS);
-    }
-    while (!laterInTurn.isEmpty()) {
-      endTurnWith(laterInTurn.remove());
-      runAllTasks(TASKS_NANOS);
-    }
     long busyNanos = busyNanos();
     timeSheet = busyNanos;
     long now = nanos();
@@ -226,7 +226,47 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     sleepUntil(turnStartNanos + intervalNanos);
     int handled = ioHandler().run(poll);
     beginTurn();
+    // A timer that comes due later waits for the next turn, so that what has arrived in time for it
+    // is read first.
+    long readNanos = ticker().nanoTime();
+    for (Runnable timer; (timer = pollScheduledTask(readNanos)) != null; ) {
+      dueTimers.add(timer);
+    }
+    runAllTasks(INPUT_NANOS);
+    if (givenIntervalNanos <= 0) {
+      runDueTimers();
+    }
+    for (int count = endOfTurn.size(); count > 0; count--) {
+      endTurnWith(endOfTurn.remove());
+    }
+    runAllTasks(TASKS_NANOS);
+    while (!laterInTurn.isEmpty()) {
+      endTurnWith(laterInTurn.remove());
+      runAllTasks(TASKS_NANOS);
+    }
+    runDueTimers();
     return handled;
+  }
+
+  private void runDueTimers() {
+    while (!dueTimers.isEmpty()) {
+      safeExecute(dueTimers.remove());
+    }
+    runAllTasks(TASKS_NANOS);
+  }
+
+  /** Unlike Netty's, it runs no timers. */
+  @Override
+  protected boolean runAllTasks(long mostNanos) {
+    long endNanos = nanos() + mostNanos;
+    int count = 0;
+    for (Runnable task; (task = pollTask()) != null; ) {
+      safeExecute(task);
+      if (++count % TASKS_A_CLOCK_READING == 0 && nanos() > endNanos) {
+        break;
+      }
+    }
+    return count > 0;
   }
 
   private void sleepUntil(long dueNanos) {
@@ -270,7 +310,11 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private final class Poll implements IoHandlerContext {
     @Override
     public boolean canBlock() {
-      return endOfTurn.isEmpty() && !hasTasks() && !hasScheduledTasks();
+      return endOfTurn.isEmpty()
+          && laterInTurn.isEmpty()
+          && dueTimers.isEmpty()
+          && !hasTasks()
+          && !hasScheduledTasks();
     }
 
     @Override

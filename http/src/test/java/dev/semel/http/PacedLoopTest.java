@@ -75,6 +75,24 @@ class PacedLoopTest {
   }
 
   @Test
+  void timersWaitUntilAPacedTurnHasEnded() {
+    loop.setInterval(1);
+    List<String> steps = new ArrayList<>();
+    CompletableFuture<List<String>> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.schedule(() -> done.complete(List.copyOf(steps)), 0, SECONDS);
+          loop.atEndOfTurn(
+              () -> {
+                steps.add("seal");
+                loop.execute(() -> steps.add("answer"));
+              });
+        });
+
+    assertThat(done.join()).containsExactly("seal", "answer");
+  }
+
+  @Test
   void aNudgeRunsASleepingLoopsTasksAndBeginsNoTurn() throws Exception {
     Thread thread = loop.submit(Thread::currentThread).get();
     loop.setInterval(SECONDS.toNanos(50));

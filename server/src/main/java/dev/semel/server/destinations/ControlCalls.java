@@ -67,7 +67,11 @@ final class ControlCalls {
             flush();
           }
         };
-    loop.schedule(flushUnlessSent, waitMillis, TimeUnit.MILLISECONDS);
+    if (waitMillis == 0) {
+      loop.execute(flushUnlessSent); // A timer would wait for the next turn.
+    } else {
+      loop.schedule(flushUnlessSent, waitMillis, TimeUnit.MILLISECONDS);
+    }
   }
 
   <R> void sendSingly(Item item, HttpAttempt<R> attempt, long timeoutMillis) {
