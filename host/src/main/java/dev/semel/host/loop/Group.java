@@ -231,7 +231,7 @@ public final class Group
 
   @Override
   public void onLead() {
-    demand.onLead(executor.loop().nanoTime(), cluster.health().offeredToAGroup());
+    demand.onLead(executor.loop().nanoTime());
     demand.announceTo(executor.loop());
     place.accept(number);
   }

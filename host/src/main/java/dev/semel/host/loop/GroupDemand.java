@@ -25,27 +25,23 @@ final class GroupDemand {
   private volatile boolean behind;
 
   private volatile long takeOverEndNanos;
-  private volatile double likelyPerSecond;
 
   GroupDemand(long nowNanos) {
     measuredNanos = nowNanos;
     takeOverEndNanos = nowNanos;
   }
 
-  /** A take-over begins, in which the group's own rate is not known yet. */
-  void onLead(long nowNanos, double likelyPerSecond) {
-    this.likelyPerSecond = likelyPerSecond;
+  /** A take-over begins. */
+  void onLead(long nowNanos) {
     takeOverEndNanos = nowNanos + Overload.TAKE_OVER_NANOS;
   }
 
   /**
-   * On a loop that is to run the primary, tells it what to expect. A new primary often moves at
+   * On a loop that is to run the primary, tells it of a take-over. A new primary often moves at
    * once, since it was a backup on the replication loop.
    */
   void announceTo(GroupLoop loop) {
-    boolean takingOver = loop.nanoTime() - takeOverEndNanos < 0;
-    loop.expect(Math.max(wantedPerSecond(), takingOver ? likelyPerSecond : 0));
-    if (takingOver) {
+    if (loop.nanoTime() - takeOverEndNanos < 0) {
       loop.onNewPrimary();
     }
   }

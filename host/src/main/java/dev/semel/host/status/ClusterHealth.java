@@ -171,13 +171,6 @@ public record ClusterHealth(
         .mapToInt(TransferTarget::group);
   }
 
-  /** The requests a second that a group is offered on average, at the nodes that are up. */
-  public double offeredToAGroup() {
-    List<NodeLoad> loads = up.values().stream().map(it -> it.nodeHealth().load()).toList();
-    return loads.stream().mapToDouble(NodeLoad::offered).sum()
-        / Math.max(1, loads.stream().mapToInt(NodeLoad::groups).sum());
-  }
-
   /** A node's load once the hand-overs that other nodes have announced are made. */
   public NodeLoad comingLoad(Node node) {
     NodeLoad load = node.nodeHealth().load();

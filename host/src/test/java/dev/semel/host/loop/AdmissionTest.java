@@ -96,7 +96,6 @@ class AdmissionTest {
     Admission admission = new Admission(0);
     long behindNanos = MILLISECONDS.toNanos(200);
     long nowNanos = MILLISECONDS.toNanos(60_010);
-    admission.expect(5_000, MILLISECONDS.toNanos(60_000));
     TurnBudget first = admission.beforeHandlers(behindNanos, nowNanos);
     first.onRun(1);
     first.requests.spend(1_000);
@@ -203,5 +202,39 @@ class AdmissionTest {
     cluster.run(1.5, 20);
     assertThat(cluster.mostBehindNanos).isLessThan(MILLISECONDS.toNanos(2_000));
     assertThat(cluster.run(1.5, 10).settled).isGreaterThan(10 * CAPACITY / 2);
+  }
+
+  @Test
+  void aBurstOfHalfAsMuchAgainForFiveSecondsRefusesNothing() {
+    cluster.latenessCost = 0.5;
+    cluster.run(0.85, 5);
+    assertThat(cluster.run(1.5 * 0.85, 5).refused).isZero();
+    assertThat(cluster.run(0.7, 10).refused).isZero();
+  }
+
+  @Test
+  void aThirdOfTheTimeMayBeWithheldForSeconds() {
+    cluster.run(0.7, 5);
+    cluster.noiseNanos = MILLISECONDS.toNanos(10);
+    assertThat(cluster.run(0.7, 5).refused).isZero();
+  }
+
+  @Test
+  void aLoadThatClimbsWhileItsCodeIsCompiledIsNotRefused() {
+    cluster.turnCostNanos = 300_000;
+    for (int second = 1; second <= 20; second++) {
+      cluster.slowness = Math.max(1, 30 * 4 / (4 + second * second) + (second < 15 ? 1 : 0));
+      assertThat(cluster.run(0.7 * second * second / 400, 1).refused).isZero();
+    }
+  }
+
+  @Test
+  void anOverloadLeavesOwedWorkPromptAndSoNoDearer() {
+    cluster.latenessCost = 0.5;
+    cluster.run(0.8, 5);
+    cluster.run(3, 10);
+    cluster.mostBehindNanos = 0;
+    assertThat(cluster.run(3, 10).settled).isGreaterThan(10 * CAPACITY * 9 / 10);
+    assertThat(cluster.mostBehindNanos).isLessThan(MILLISECONDS.toNanos(200));
   }
 }
