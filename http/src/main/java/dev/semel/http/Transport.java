@@ -41,6 +41,15 @@ public final class Transport {
    * Starts {@link PacedLoop}s that, when they are busy, begin a turn only every {@code interval}.
    */
   public static EventLoopGroup loops(String name, int threads, Duration interval) {
+    return loops(name, threads, interval, false);
+  }
+
+  /** Starts one loop more, the first, which is dealt no channel unless one is registered with it. */
+  public static EventLoopGroup loopsBesideOne(String name, int threads) {
+    return loops(name, 1 + threads, USUAL_INTERVAL, true);
+  }
+
+  private static EventLoopGroup loops(String name, int threads, Duration interval, boolean sparesFirst) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true) {
@@ -54,6 +63,12 @@ public final class Transport {
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlers, Object... unused) {
         return new PacedLoop(this, executor, handlers, new Beat(), interval.toNanos());
+      }
+
+      @Override
+      public IoEventLoop next() {
+        IoEventLoop next = super.next();
+        return sparesFirst && next.equals(iterator().next()) ? next() : next;
       }
     };
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
+import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
@@ -14,11 +15,13 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +38,27 @@ class FloodTest extends Loopback {
   void stopServer() {
     flooding = false;
     serverLoop.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void aSparedLoopServesOnlyTheConnectionsThatNameIt() throws Exception {
+    EventLoopGroup three = Transport.loopsBesideOne("spared", 2);
+    try {
+      InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+      HttpHandler handler =
+          (request, out) ->
+              out.respond(HttpResponse.text(200, "" + out.loop().equals(three.iterator().next())));
+      URI url =
+          url(HttpServer.start(three, anyPort, new ServerOptions(), handler).address().getPort());
+      for (int i = 0; i < 6; i++) {
+        HttpClient plain = client(url, new ClientOptions().http2(i < 3));
+        assertThat(plain.send(post(new byte[1]), WAIT).get().bodyText()).isEqualTo("false");
+      }
+      HttpClient aimed = client(url, new ClientOptions().http2(true).forServerLoop(0));
+      assertThat(aimed.send(post(new byte[1]), WAIT).get().bodyText()).isEqualTo("true");
+    } finally {
+      three.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+    }
   }
 
   @ParameterizedTest

@@ -29,13 +29,14 @@ final class Threads {
 
   Threads(int workerCount, Consumer<Throwable> halt) {
     this.halt = halt;
-    workers = Transport.loops("loop", workerCount == 1 ? 1 : 1 + workerCount);
+    workers = workerCount == 1 ? Transport.loops("loop", 1) : Transport.loopsBesideOne("loop", workerCount);
     all.addAll(List.of(workers, control, bulk));
   }
 
   /**
    * Each runs replicas, their clients' sockets and their outside calls. The first is the
-   * replication loop, which has the peers' sockets too, and is not counted unless it is alone.
+   * replication loop, which has the peers' sockets too, and is not counted unless it is alone. It
+   * is dealt no client's connection, so a flood delays no commit.
    */
   EventLoopGroup workers() {
     return workers;

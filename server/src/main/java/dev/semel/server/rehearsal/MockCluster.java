@@ -48,7 +48,7 @@ final class MockCluster implements AutoCloseable {
   /** Starts nothing yet. Its destinations are of the kinds that the real cluster has. */
   MockCluster(ClusterFile real, Path folder, ReservedPorts ports) throws IOException {
     servicePort = ports.next();
-    StringBuilder text = new StringBuilder("groups = 6\nloops = 1\nsecurity.directory = 'certs'\n");
+    StringBuilder text = new StringBuilder("groups = 6\nloops = 2\nsecurity.directory = 'certs'\n");
     for (int id = 1; id <= NODES; id++) {
       text.append(
           "[[nodes]]\nid = %s\nhttp = '%s:%s'\npeer = '%s:%s'\n"
