@@ -13,7 +13,7 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 | Storage | [The shared log](decisions/storage/shared-log.md); [A store that keeps blocks as they are](decisions/storage/block-store.md); [One index by due time](decisions/effects/due-index.md) |
 | Restores | [The archive, and why effects wait for it](decisions/restore/archive.md); [Keys that name actions](decisions/restore/action-keys.md) |
 | Applications | [A closed set of types, and no lossy write](decisions/values/closed-set-of-types.md); [Replacing a stuck loop's thread](decisions/applications/replacing-a-stuck-thread.md) |
-| Load | [Admission on credit](decisions/load/admission-on-credit.md); [A loop for replication](decisions/load/a-loop-for-replication.md); [One probe, and no estimate of capacity](decisions/cluster/one-probe.md); [What the peak costs at level 7, and what limits the held rate](measurements/speed/the-peak-at-level-7.md) |
+| Load | [Admit as fast as owed work is done](decisions/load/admission-by-payment.md); [A loop for replication](decisions/load/a-loop-for-replication.md); [One probe, and no estimate of capacity](decisions/cluster/one-probe.md); [What the peak costs at level 7, and what limits the held rate](measurements/speed/the-peak-at-level-7.md) |
 | Evidence | [A simulator that can fail](decisions/testing/simulator.md); [Measuring against Aeron Cluster and PostgreSQL](measurements/speed/peers.md) |
 
 ## Every page

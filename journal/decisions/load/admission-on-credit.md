@@ -1,6 +1,6 @@
 # Admission on credit
 
-Status: in force.
+Status: partly replaced by [Admit as fast as owed work is done](admission-by-payment.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Lateness keeps an overload going
 
-Status: in force.
+Status: replaced by [Admit as fast as owed work is done](admission-by-payment.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # No queue while most requests are refused
 
-Status: in force.
+Status: replaced by [Admit as fast as owed work is done](admission-by-payment.md).
 
 ## The problem
 

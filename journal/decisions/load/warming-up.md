@@ -1,6 +1,6 @@
 # Warm before it leads: a rehearsal, and no cache
 
-Status: in force.
+Status: partly replaced by [Warming up before the load](warming-up-first.md).
 
 ## The problem
 
