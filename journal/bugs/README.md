@@ -433,10 +433,10 @@
 
 | Page | Status |
 |---|---|
-| [A cold cluster refuses requests while its load climbs](load/cold-start-refuses-requests.md) | open |
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
+| [A cold cluster refuses requests while its load climbs](load/cold-start-refuses-requests.md) | fixed |
 | [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
 | [Key maps took a handler's memory](load/key-maps-took-a-handlers-memory.md) | fixed |

@@ -109,21 +109,23 @@
 |---|---|
 | [A flood must not starve health checks](load/floods.md) | in force |
 | [A loop for replication](load/a-loop-for-replication.md) | in force |
-| [Admission on credit](load/admission-on-credit.md) | in force |
+| [Admit as fast as owed work is done](load/admission-by-payment.md) | in force |
 | [Admitting a decision by its source and net change](load/admitting-by-net-change.md) | in force |
 | [Compiling less](load/compiling-less.md) | in force |
-| [Lateness keeps an overload going](load/lateness-feeds-overload.md) | in force |
-| [No queue while most requests are refused](load/no-queue-when-swamped.md) | in force |
 | [One budget of memory and file descriptors](load/memory-budget.md) | in force |
 | [One turn for each loop, and idle groups that rest](load/one-turn.md) | in force |
 | [Serving a request on its group's loop](load/aimed-connections.md) | in force |
 | [The collector, and a cold start](load/collector-and-cold-start.md) | in force |
-| [Warm before it leads: a rehearsal, and no cache](load/warming-up.md) | in force |
+| [Warming up before the load](load/warming-up-first.md) | in force |
+| [Admission on credit](load/admission-on-credit.md) | partly replaced |
 | [Few loops, one pace, and groups that move](load/few-loops.md) | partly replaced |
 | [Sealing less often, and lighter runs](load/sealing-less-often.md) | partly replaced |
+| [Warm before it leads: a rehearsal, and no cache](load/warming-up.md) | partly replaced |
 | [What makes the tail of the wait](load/the-tail-and-the-pace.md) | partly replaced |
 | [Admission by queueing delay](load/admission-by-delay.md) | replaced |
 | [Admission by rounds](load/admission-by-rounds.md) | replaced |
+| [Lateness keeps an overload going](load/lateness-feeds-overload.md) | replaced |
+| [No queue while most requests are refused](load/no-queue-when-swamped.md) | replaced |
 | [Refusing work that a loop has no time for](load/overload.md) | replaced |
 | [Admission by debt](load/admission-by-debt.md) | rejected |
 

@@ -30,6 +30,19 @@ Each row is one run, with a clean audit. The load offered 300 orders in its seco
 An idle node now pays for one rehearsal at each start, about 15 s of CPU at low priority. That was the reason against it, and it is a small price beside the first row.
 The rehearsal also has a replication loop now, so that it loads and profiles the code between loops. That was not measured by itself.
 
+## At full size
+
+Five nodes climbed to 80,000 orders a second in 20 s, with no preload. The hosts differ, and those of the new build were the worse: they withheld up to 7 cores.
+
+| | Median wait in seconds 1 to 4, ms | Attempts refused in the climb | Orders given up |
+|---|---|---|---|
+| Before, in three runs on calm hosts | 38 to 196 | 36; 169; 44,000 | 0; 0; 2,400 |
+| Before, in the run that found the bug | 164 to 379 | 175,000 | 14,000 |
+| After | 11 to 47 | 0 | 0 |
+| After, beside ten busy threads | 29 to 47 | 297 | 0 |
+
+Both of the last runs refused from second 27 on, when [their checkpoints fell behind](../../bugs/storage/checkpoints-fall-behind-on-a-starved-host.md). They still admitted on credit.
+
 ## A handler that waits for a class
 
 The watchdog charged a run for each tick that found it blocked. Behind a starved thread that was loading a class, that was a second, and the handler was barred for a minute.

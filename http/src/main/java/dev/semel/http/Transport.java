@@ -44,12 +44,15 @@ public final class Transport {
     return loops(name, threads, interval, false);
   }
 
-  /** Starts one loop more, the first, which is dealt no channel unless one is registered with it. */
+  /**
+   * Starts one loop more, the first, which is dealt no channel unless one is registered with it.
+   */
   public static EventLoopGroup loopsBesideOne(String name, int threads) {
     return loops(name, 1 + threads, USUAL_INTERVAL, true);
   }
 
-  private static EventLoopGroup loops(String name, int threads, Duration interval, boolean sparesFirst) {
+  private static EventLoopGroup loops(
+      String name, int threads, Duration interval, boolean sparesFirst) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true) {

@@ -29,7 +29,10 @@ final class Threads {
 
   Threads(int workerCount, Consumer<Throwable> halt) {
     this.halt = halt;
-    workers = workerCount == 1 ? Transport.loops("loop", 1) : Transport.loopsBesideOne("loop", workerCount);
+    workers =
+        workerCount == 1
+            ? Transport.loops("loop", 1)
+            : Transport.loopsBesideOne("loop", workerCount);
     all.addAll(List.of(workers, control, bulk));
   }
 
