@@ -68,6 +68,14 @@ public final class Fields<F extends Fields.Field> {
     return (tags & (1 << field.tag())) == 0 ? EMPTY : search(field.tag());
   }
 
+  /** Reads the field's value where it lies, which has no bytes if the field is absent. */
+  public ByteReader reader(F field) {
+    int start = (tags & (1 << field.tag())) == 0 ? encoded.length : offsetOf(field.tag());
+    ByteReader in = new ByteReader(encoded, start, encoded.length - start);
+    int length = in.hasMore() && in.varint32() == field.tag() ? in.varint32() : 0;
+    return new ByteReader(encoded, in.position(), length);
+  }
+
   private byte[] search(int tag) {
     for (ByteReader in = new ByteReader(encoded); in.hasMore(); in.skip(in.varint32())) {
       if (in.varint32() == tag) {

@@ -34,6 +34,15 @@ public interface Disk {
     return null;
   }
 
+  /** The same, into an array from the index {@code at} on. It returns whether it has read. */
+  default boolean readCached(String name, long offset, byte[] into, int at, int length) {
+    byte[] bytes = readCached(name, offset, length);
+    if (bytes != null) {
+      System.arraycopy(bytes, 0, into, at, length);
+    }
+    return bytes != null;
+  }
+
   /** Makes the next reads of a file's synced bytes come from the disk itself, not from a cache. */
   default void dropCached(String name) {}
 

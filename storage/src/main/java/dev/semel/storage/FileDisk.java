@@ -169,8 +169,14 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public byte @Nullable [] readCached(String name, long offset, int length) {
+    byte[] bytes = length > PageCacheReader.MOST_BYTES ? null : new byte[length];
+    return bytes != null && readCached(name, offset, bytes, 0, length) ? bytes : null;
+  }
+
+  @Override
+  public boolean readCached(String name, long offset, byte[] into, int at, int length) {
     OpenFile file = touch(name);
-    return file == null ? null : file.cached.read(offset, length);
+    return file != null && file.cached.read(offset, into, at, length);
   }
 
   @Override

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the parts of one file that Linux's page cache holds, and never waits for the disk. The JDK
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PageCacheReader {
 
   /** A longer read would hold up an event loop, even from memory. */
-  private static final int MOST_BYTES = 64 << 10;
+  static final int MOST_BYTES = 64 << 10;
 
   private static final int RWF_NOWAIT = 8;
   private static final int NO_DESCRIPTOR = -1;
@@ -37,9 +36,9 @@ final class PageCacheReader {
   }
 
   /** Exactly {@code length} bytes, or null. */
-  synchronized byte @Nullable [] read(long offset, int length) {
+  synchronized boolean read(long offset, byte[] into, int at, int length) {
     if (!PageCache.LINUX || closed || length > MOST_BYTES) {
-      return null;
+      return false;
     }
     MemorySegment buffer = BUFFER.get();
     try {
@@ -50,7 +49,10 @@ final class PageCacheReader {
       buffer.set(JAVA_LONG, 0, buffer.address() + IOVEC_BYTES);
       buffer.set(JAVA_LONG, Long.BYTES, length);
       long count = (long) Libc.PREADV2.invokeExact(descriptor, buffer, 1, offset, RWF_NOWAIT);
-      return count == length ? buffer.asSlice(IOVEC_BYTES, length).toArray(JAVA_BYTE) : null;
+      if (count == length) {
+        MemorySegment.copy(buffer, JAVA_BYTE, IOVEC_BYTES, into, at, length);
+      }
+      return count == length;
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }

@@ -6,6 +6,7 @@ import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
+import dev.semel.base.ByteWriter;
 import dev.semel.engine.purge.Purge;
 import dev.semel.engine.purge.Purges;
 import dev.semel.format.AppKey;
@@ -43,6 +44,9 @@ final class Commands {
   /** A client that waits for effects waits far longer than one that waits for a commit. */
   private static final int SETTLEMENTS_PER_WAITING_REQUEST = 8;
 
+  /** A larger reply's record gets a buffer of its own, which no group keeps. */
+  private static final int MOST_REUSED_BYTES = 1 << 10;
+
   private final PrimaryLog primaryLog;
   private final DecisionAdmission admission;
   private final Limits limits;
@@ -57,6 +61,7 @@ final class Commands {
   private final SettlementWaits settlements;
   private final Answers answers;
   private final HandlerFailures failures;
+  private final ByteWriter encoded = new ByteWriter();
   private long count;
 
   Commands(
@@ -358,7 +363,10 @@ final class Commands {
               effects,
               reply,
               outlasts ? answerBucket : Row.PERMANENT);
-      pending.write(recordRefs.getFirst(), stored.encode(), bucket);
+      ByteWriter out = reply.length <= MOST_REUSED_BYTES ? encoded : new ByteWriter();
+      out.truncate(0);
+      stored.writeTo(out);
+      pending.write(recordRefs.getFirst(), out.array(), 0, out.size(), bucket);
       count++;
       counters.count(Event.COMMAND);
       answers.toCommand(stored, false, request.settleMillis(), then);

@@ -79,7 +79,12 @@ public record IdempotencyRecord(
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(56 + 8 * effects.size() + body.length);
+    ByteWriter out = new ByteWriter();
+    writeTo(out);
+    return out.toArray();
+  }
+
+  void writeTo(ByteWriter out) {
     out.int64(fingerprint.first()).varint(op).varint(commandId);
     out.list(effects, (id, item) -> item.varint(id.destination()).varint(id.sequence()));
     out.varint(status).bytes(body);
@@ -88,7 +93,6 @@ public record IdempotencyRecord(
     if (answerBucket != Row.PERMANENT) {
       out.varint(answerBucket);
     }
-    return out.toArray();
   }
 
   /** The record that refuses the retry of a command which a restore has dropped. */

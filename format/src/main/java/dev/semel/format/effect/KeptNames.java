@@ -68,17 +68,21 @@ public final class KeptNames {
       return this;
     }
     int start = appKey.prefix().length;
-    ByteWriter out = null;
+    int length = encoded.length;
+    for (int i = 0; i < rowKeys.size() && length <= MOST_BYTES; i++) {
+      int nameBytes = rowKeys.get(i).length - start;
+      length += has(rowKeys.get(i), start) ? 0 : ByteWriter.varintBytes(nameBytes) + nameBytes;
+    }
+    if (length == encoded.length || length > MOST_BYTES) {
+      return length == encoded.length ? this : WHOLE_KEY;
+    }
+    ByteWriter out = new ByteWriter(length).raw(encoded);
     for (byte[] key : rowKeys) {
       if (!has(key, start)) {
-        out = out == null ? new ByteWriter(128).raw(encoded, 0, encoded.length) : out;
         out.varint(key.length - start).raw(key, start, key.length - start);
       }
     }
-    if (out == null) {
-      return this;
-    }
-    return out.size() > MOST_BYTES ? WHOLE_KEY : new KeptNames(out.toArray());
+    return new KeptNames(out.array());
   }
 
   private boolean has(byte[] key, int start) {

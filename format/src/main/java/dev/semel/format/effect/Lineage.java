@@ -1,9 +1,9 @@
 package dev.semel.format.effect;
 
+import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
-import java.nio.ByteBuffer;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,23 +21,24 @@ import org.jspecify.annotations.Nullable;
 public record Lineage(long rootHigh, int rootLow, boolean forked, long[] earlier, long call) {
   public static final long NO_CALL = 0;
 
+  private static final long[] NO_HASHES = {};
   private static final int ROOT_BYTES = Long.BYTES + Integer.BYTES + 1;
 
   /** Null if the row stores none, as no row below {@link FeatureLevel#TAGGED_FIELDS} does. */
   public static @Nullable Lineage of(Fields<EffectField> fields) {
-    ByteBuffer in = ByteBuffer.wrap(fields.bytes(EffectField.LINEAGE));
-    if (!in.hasRemaining()) {
+    ByteReader in = fields.reader(EffectField.LINEAGE);
+    if (!in.hasMore()) {
       return null;
     }
-    long rootHigh = in.getLong();
-    int rootLow = in.getInt();
-    int shape = in.get();
-    long[] earlier = new long[shape >> 1];
+    long rootHigh = in.int64();
+    int rootLow = in.int32();
+    int shape = in.int8();
+    long[] earlier = shape >> 1 == 0 ? NO_HASHES : new long[shape >> 1];
     for (int i = 0; i < earlier.length; i++) {
-      earlier[i] = in.getLong();
+      earlier[i] = in.int64();
     }
     return new Lineage(
-        rootHigh, rootLow, (shape & 1) != 0, earlier, in.hasRemaining() ? in.getLong() : NO_CALL);
+        rootHigh, rootLow, (shape & 1) != 0, earlier, in.hasMore() ? in.int64() : NO_CALL);
   }
 
   public Lineage with(boolean hasForked, long[] hashes, long nextCall) {

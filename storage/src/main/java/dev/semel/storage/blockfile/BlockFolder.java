@@ -96,13 +96,25 @@ public final class BlockFolder implements FileBytes {
     return file;
   }
 
-  /** Like {@link #read}, but throws {@link NotCached} where that would wait for the disk. */
-  public byte[] readCached(BlockFile file, int offset, int length) {
-    byte[] cached = disk.readCached(file.name(), offset, length);
-    if (cached == null) {
-      throw new NotCached();
-    }
-    return cached;
+  /** Reads as this does, but throws {@link NotCached} where that would wait for the disk. */
+  public FileBytes onlyCached() {
+    return new FileBytes() {
+      @Override
+      public byte[] read(BlockFile file, int offset, int length) {
+        byte[] cached = disk.readCached(file.name(), offset, length);
+        if (cached == null) {
+          throw new NotCached();
+        }
+        return cached;
+      }
+
+      @Override
+      public void read(BlockFile file, int offset, byte[] into, int at, int length) {
+        if (!disk.readCached(file.name(), offset, into, at, length)) {
+          throw new NotCached();
+        }
+      }
+    };
   }
 
   /** Makes the file's next reads come from the disk. */

@@ -7,7 +7,7 @@ public final class FrameCursor {
   private static final int SCAN_BYTES = 256 << 10;
 
   /** Most blocks are smaller than this. */
-  private static final int SINGLE_BYTES = 6 << 10;
+  public static final int SINGLE_BYTES = 6 << 10;
 
   private final FileBytes files;
   private final BlockFile file;
@@ -17,6 +17,11 @@ public final class FrameCursor {
   private byte[] buffer = new byte[0];
 
   private int bufferOffset;
+  private int bufferedBytes;
+
+  /** What a read of just its length goes into. */
+  private byte[] spare = buffer;
+
   private int offset;
   private long digest;
 
@@ -33,7 +38,14 @@ public final class FrameCursor {
   }
 
   public static Frame readOne(FileBytes files, BlockFile file, int offset) {
-    return new FrameCursor(files, file, offset, SINGLE_BYTES).read();
+    return readOne(files, file, offset, new byte[0]);
+  }
+
+  /** The same, into {@code spare} as a rule, which should have {@link #SINGLE_BYTES}. */
+  public static Frame readOne(FileBytes files, BlockFile file, int offset, byte[] spare) {
+    FrameCursor cursor = new FrameCursor(files, file, offset, SINGLE_BYTES);
+    cursor.spare = spare;
+    return cursor.read();
   }
 
   /** Where the next frame starts. */
@@ -73,8 +85,14 @@ public final class FrameCursor {
   /** Has the buffer hold this many bytes from the offset on, or as many as the file has. */
   private void fill(long bytes) {
     int left = file.length() - offset;
-    if (offset + Math.min(bytes, left) > bufferOffset + buffer.length) {
-      buffer = files.read(file, offset, (int) Math.min(Math.max(bytes, readBytes), left));
+    if (offset + Math.min(bytes, left) > bufferOffset + bufferedBytes) {
+      bufferedBytes = (int) Math.min(Math.max(bytes, readBytes), left);
+      if (bufferedBytes == spare.length) {
+        files.read(file, offset, spare, 0, bufferedBytes);
+        buffer = spare;
+      } else {
+        buffer = files.read(file, offset, bufferedBytes);
+      }
       bufferOffset = offset;
     }
   }

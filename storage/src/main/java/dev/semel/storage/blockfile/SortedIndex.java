@@ -58,6 +58,10 @@ public final class SortedIndex implements FileIndex {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Summary(int bytes, int entries, int[] dictionaries, Entries firsts) {}
 
+  /** A look-up reads its page into this. */
+  private static final ThreadLocal<byte[]> PAGE =
+      ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
+
   private final BlockFolder folder;
   private final BlockFile file;
   private volatile @Nullable Summary kept;
@@ -99,8 +103,10 @@ public final class SortedIndex implements FileIndex {
     if (number < 0) {
       return ABSENT;
     }
-    byte[] bytes = files.read(file, offsetOf(summary, number), bytesOf(summary, number, 1));
-    Entries page = page(bytes, 0, bytes.length);
+    byte[] bytes = PAGE.get();
+    int length = bytesOf(summary, number, 1);
+    files.read(file, offsetOf(summary, number), bytes, 0, length);
+    Entries page = page(bytes, 0, length);
     int index = page.lastBefore(hash, limit);
     return index >= 0 && page.hash(index) == hash ? page.offset(index) : ABSENT;
   }

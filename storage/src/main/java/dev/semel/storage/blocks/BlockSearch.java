@@ -31,6 +31,7 @@ final class BlockSearch {
    */
   private static final class OpenBlock {
     final BlockReader reader = new BlockReader();
+    final byte[] spare = new byte[FrameCursor.SINGLE_BYTES];
 
     /** Stands for the block's file, or is null while no block is open, or one is being decoded. */
     @Nullable FileIndex index;
@@ -173,7 +174,7 @@ final class BlockSearch {
     }
     open.index = null;
     byte[] dictionary = each.dictionaryOf(offset, files);
-    Frame frame = FrameCursor.readOne(files, each.file(), offset);
+    Frame frame = FrameCursor.readOne(files, each.file(), offset, open.spare);
     open.reader.openLazily(dictionary, frame.array(), frame.payloadOffset(), frame.payloadLength());
     open.offset = offset;
     open.frame = frame;

@@ -87,7 +87,7 @@ final class StoredGroup implements Rows {
     this.permanent = permanent;
     keys = new PermanentKeys(permanent);
     search = new BlockSearch(folder);
-    cachedFiles = folder::readCached;
+    cachedFiles = folder.onlyCached();
     cachedSearch = new BlockSearch(cachedFiles);
     state = stored;
     committed = stored;
