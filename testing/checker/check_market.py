@@ -1,6 +1,7 @@
 """The rules for examples/marketplace: histories, lists, the order of events, money and stock."""
 
 import collections
+import itertools
 import re
 
 from records import LISTED, Case, Json, Lists, many
@@ -35,11 +36,11 @@ def judge(case: Case) -> None:
     for order, runs in histories.items():
         states = deeds(runs, "order -> ")
         case.need(states[-1:] == [ends[order]], "K3 a history ends in its key's state", order, states, ends[order])
-    last = max(map(case.era, case.by["runs"]))
-    for read in (each for each in case.by["runs"] if not each["last"] and case.era(each) == last):
-        case.counts["histories read under load"] += 1
-        whole = histories[read["order"]]
-        case.need(read["found"] == whole[: len(read["found"])], "K4 a history only grows", read, whole)
+    for reads in by_order(case.by["runs"]).values():
+        for read, later in itertools.pairwise(reads):
+            if read["t1"] < later["t0"] and case.era(read) == case.era(later):
+                case.counts["histories read under load"] += 1
+                case.need(read["found"] == later["found"][: len(read["found"])], "K4 a history only grows", read, later)
     # Any other restore drops runs whose calls were made, and an operator then makes some again.
     if all(each["kind"] == "latest" for each in case.restores):
         verdicts, sent = by_order(case.by["verdict"]), by_order(case.by["sent"])

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from records import Json, history, pick
+from records import Json, pick
 
 
 def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
@@ -25,17 +25,14 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         )
 
     def lagging() -> Any:
-        """A listing just before the last one, with a stuck order's earlier state read before it."""
+        """An early listing that lacks an order, whose state was read before it too."""
         last = final_list()
-        listing = last | {"last": False, "found": last["found"][1:], "t0": last["t0"] - 9, "t1": last["t0"] - 8}
+        listing = last | {"last": False, "found": last["found"][1:], "t0": 2, "t1": 3}
         read = one("state", lambda each: each["last"] and each["order"] == last["found"][0]["key"])
         return None, listing, read | {"last": False, "t0": 0, "t1": 1}
 
     def verdict(path: str) -> Any:
         return one("verdict", lambda each: each["order"] == paid()["order"] and each["path"] == path)
-
-    def early() -> Any:
-        return one("runs", lambda each: not each["last"] and each["found"][1:] and history(each) == history(paid()))
 
     return {
         "K0": lambda: (paid(),),
@@ -45,7 +42,7 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         "K2 a list is": lambda: changed(final_list(), lambda keys: keys[::-1]),
         "K2 a list never": lagging,
         "K3": lambda: without_deed("order -> paid"),
-        "K4": lambda: changed(early(), lambda runs: runs[::-1]),
+        "K4": lambda: (None, paid() | {"last": False, "t0": paid()["t1"] + 1, "found": paid()["found"][1:]}),
         "K5": lambda: changed(paid(), lambda runs: [run for run in runs if run["ran"] != "scan"]),
         "K6": lambda: (verdict("/captures"), verdict("/captures") | {"n": -1}),
         "K7": lambda: without_deed("calls courier"),

@@ -113,9 +113,9 @@ async def read_stock(sku: str) -> bool:
 async def support() -> None:
     """Reads some states just before and after a listing, so that a lag of any length would show."""
     some = {recent(names) for _ in range(6)}
-    await asyncio.gather(*map(read_state, some))
+    await asyncio.gather(*map(read_state, some), read_history(min(some)))
     await read_list(rng.choice([LISTED[0], *LISTED]))
-    await asyncio.gather(*map(read_state, some), read_history(recent(names)))
+    await asyncio.gather(*map(read_state, some), read_history(min(some)))
 
 
 async def attend() -> int:

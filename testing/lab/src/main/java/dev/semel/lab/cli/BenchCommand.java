@@ -1,6 +1,7 @@
 package dev.semel.lab.cli;
 
 import dev.semel.lab.feed.FeedBench;
+import dev.semel.lab.flows.Tracked;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.report.Report;
 import dev.semel.lab.testbed.App;
@@ -54,6 +55,12 @@ final class BenchCommand implements Callable<Integer> {
           "So long into the load, a reader begins to follow the change feed. It is timed and checked.")
   private @Nullable Duration feedStart;
 
+  @Option(
+      names = "--track",
+      paramLabel = "KIND",
+      description = "history or list: every order also has a history, or enters and leaves a list.")
+  private @Nullable Tracked tracked;
+
   @Override
   public Integer call() throws Exception {
     if (down < 0 || 2 * (down + (faults.isEmpty() ? 0 : 1)) >= Math.min(5, setup.nodes)) {
@@ -64,6 +71,9 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (!steps.isEmpty() && !faults.isEmpty()) {
       throw new IllegalArgumentException("give either --steps or --fault");
+    }
+    if (tracked != null) {
+      tracked.applyTo(setup);
     }
     Trial.Script script =
         steps.isEmpty()

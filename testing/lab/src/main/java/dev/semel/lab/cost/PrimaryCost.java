@@ -9,6 +9,7 @@ import dev.semel.engine.GroupEngine;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.lab.flows.Tracked;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
@@ -35,6 +36,7 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +102,12 @@ final class PrimaryCost {
 
   public static void main(String[] arguments) throws Exception {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
+    String track = System.getProperty("track");
+    if (track != null) {
+      Tracked kind = Tracked.valueOf(track.toUpperCase(Locale.ROOT));
+      Path own = Files.createDirectories(jars.getFirst().resolveSibling(track));
+      jars = List.of(kind.jarFrom(jars.getFirst(), own));
+    }
     try (Applications apps = new Applications(_ -> {});
         StoreFolder folder =
             STORE == null ? null : StoreFolder.open(Path.of(STORE), BlockStore.Settings.DEFAULT)) {

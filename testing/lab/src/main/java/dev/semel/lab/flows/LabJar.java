@@ -1,5 +1,6 @@
 package dev.semel.lab.flows;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Application;
@@ -24,13 +25,13 @@ final class LabJar {
     if (setup.app != App.PLAIN) {
       throw new IllegalArgumentException("--app must be plain");
     }
-    setup.jars =
-        (larkfield, folder) ->
-            List.of(
-                write(
-                    Files.copy(larkfield, folder.resolve("extended.jar")),
-                    application,
-                    Extended.class));
+    setup.jars = (larkfield, folder) -> List.of(extend(larkfield, folder, application));
+  }
+
+  static Path extend(Path larkfield, Path folder, Class<? extends Application> application)
+      throws IOException {
+    Path copy = Files.copy(larkfield, folder.resolve("extended.jar"), REPLACE_EXISTING);
+    return write(copy, application, Extended.class);
   }
 
   /** Makes this class the jar's one application. A jar that exists keeps its other classes. */
