@@ -1312,6 +1312,7 @@ components:
         text: { type: string, description: "The answer, if it is not." }
         base64: { type: string, description: "The answer's exact bytes, if they are not UTF-8." }
         truncated: { type: boolean }
+        headers: { type: object, additionalProperties: { type: string }, description: Those that its destination keeps. }
     Problem:
       type: object
       required: [type, code, title, status, detail, applied]

@@ -11,8 +11,8 @@ export interface OpenEffect {
   readonly message: Message | undefined;
   /** Whether it was cancelled or is past its deadline, so that the test may withdraw it. */
   readonly isCancelled: boolean;
-  succeed(body?: unknown, status?: number): void;
-  refuse(status: number, body?: unknown): void;
+  succeed(body?: unknown, status?: number, headers?: Outcome["headers"]): void;
+  refuse(status: number, body?: unknown, headers?: Outcome["headers"]): void;
   withdraw(): void;
   /** Runs the command of a message to this application, and then its outcome handler. */
   deliver(): void;
@@ -144,7 +144,7 @@ export class Sandbox {
       try {
         this.#run(next.key, "command", next.command, next.input, { cause: "timer" });
       } catch (thrown) {
-        if (!(thrown instanceof Refusal)) throw thrown;
+        if (!(thrown instanceof Refusal) || /^~(await|schedule)\//.test(next.command)) throw thrown;
       }
       this.#timers = this.#timers.filter((it) => it !== next);
     }
@@ -162,8 +162,8 @@ export class Sandbox {
       get isCancelled() {
         return isCancelled();
       },
-      succeed: (body = {}, status = 200) => this.#answer(open, { state: "succeeded", status, body }),
-      refuse: (status, body = {}) => this.#answer(open, { state: "refused", status, body }),
+      succeed: (body = {}, status = 200, headers) => this.#answer(open, { state: "succeeded", status, body, ...(headers && { headers }) }),
+      refuse: (status, body = {}, headers) => this.#answer(open, { state: "refused", status, body, ...(headers && { headers }) }),
       withdraw: () => {
         if (!isCancelled()) throw new Error("only a call that is cancelled or past its deadline can be withdrawn");
         this.#answer(open, { state: "withdrawn" });

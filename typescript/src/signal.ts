@@ -1,4 +1,3 @@
-import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
 import type { Duration, Transaction } from "./transaction.js";
 
@@ -23,7 +22,7 @@ export class Signal<T extends NonNullable<unknown>> {
 
   /** @internal */
   constructor(
-    private readonly label: string,
+    label: string,
     private readonly handlers: SignalHandlers<T>,
   ) {
     this.name = `~await/${label}`;
@@ -63,11 +62,6 @@ export class Signal<T extends NonNullable<unknown>> {
   /** @internal */
   timeOut(tx: Transaction): void {
     tx.delete(this.name);
-    try {
-      immediate(this.handlers.onTimeout(tx));
-    } catch (cause) {
-      // A refusal would use the timer up, and leave a wait that never ends.
-      throw cause instanceof Refusal ? new Error(`the timeout of ${this.label} refused`, { cause }) : cause;
-    }
+    immediate(this.handlers.onTimeout(tx));
   }
 }

@@ -59,6 +59,8 @@ export interface Outcome {
   base64?: string;
   /** The answer was cut at 64 KiB, or could not be decoded. */
   truncated?: true;
+  /** Those that its destination lists in `replies.keep-headers`, by their names in lower case. */
+  headers?: Readonly<Record<string, string>>;
 }
 
 /** One key's named records. It is valid only until the handler returns. */

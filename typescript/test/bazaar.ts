@@ -43,7 +43,7 @@ app
     tx.call({ destination: "bus", path: "/captures", body: tx.key, handler: "captured", context: "again" });
     return ORDER.enter(tx, "capturing");
   })
-  .outcome("captured", (tx) => tx.schedule("close", "0s", "close", "paid"))
+  .outcome("captured", (tx, it) => tx.schedule("close", "0s", "close", it.headers?.location ?? ""))
   .internal("close", text, (tx, state) => ORDER.enter(tx, state))
   .command("nag", any, (tx) => {
     tx.send({ key: tx.key, command: "capture" });

@@ -1,5 +1,6 @@
 package dev.semel.api;
 
+import java.util.Map;
 /** A destination's final answer to an effect. A timeout or a "try again" is never an outcome. */
 public interface Outcome {
   /**
@@ -27,6 +28,14 @@ public interface Outcome {
    */
   default boolean truncated() {
     return false;
+  }
+
+  /**
+   * Those of the answer's headers that its destination lists in {@code replies.keep-headers}, by
+   * their names in lower case. An answer that an operator has given has none.
+   */
+  default Map<String, String> headers() {
+    return Map.of();
   }
 
   /** What was given to {@link Effect#then}. */

@@ -1,5 +1,6 @@
 package dev.semel.api;
 
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +26,18 @@ public final class ReservedNames {
 
   public static final int STAMP_RADIX = 36;
 
+  private static final Pattern LIBRARIES =
+      Pattern.compile("~(await|join|saga|saga-join|schedule|sequence|workflow)/");
+
   private ReservedNames() {}
+
+  /**
+   * Whether a handler is a library's. Its run must come, since a flow would wait for good without
+   * it. So its timer is stuck if it refuses, and its outcome cannot be discarded.
+   */
+  public static boolean isOfLibrary(String handler) {
+    return LIBRARIES.matcher(handler).lookingAt();
+  }
 
   /** Each {@code STATE/SINCE/} in a {@linkplain #LISTS note}. */
   public static List<String> entriesIn(String note) {

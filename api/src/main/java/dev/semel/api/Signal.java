@@ -48,12 +48,7 @@ public final class Signal<T> {
         destinations,
         (tx, ignored) -> {
           tx.delete(signal.name);
-          try {
-            onTimeout.accept(tx);
-          } catch (Refusal refusal) {
-            // It would use the timer up, and leave a wait that never ends.
-            throw new IllegalStateException("the timeout of " + name + " refused", refusal);
-          }
+          onTimeout.accept(tx);
           return true;
         });
     return signal;

@@ -68,6 +68,7 @@ abstract class BazaarTest extends ProcessTest {
         kind = 'idempotency-key'
         provider = 'http-status'
         key-lifetime = '24h'
+        replies.keep-headers = ['Location']
         url = 'http://127.0.0.1:%2$d'
         """
             .formatted(application(), bus.getAddress().getPort(), folder);
@@ -148,6 +149,7 @@ abstract class BazaarTest extends ProcessTest {
           .computeIfAbsent(key, _ -> new CopyOnWriteArrayList<>())
           .add(call.getRequestURI().getPath());
     }
+    call.getResponseHeaders().add("location", "paid");
     call.sendResponseHeaders(acts ? 200 : 503, ANSWER.length());
     call.getResponseBody().write(ANSWER.getBytes(UTF_8));
     call.close();

@@ -1,5 +1,7 @@
 package dev.semel.testkit;
 
+import java.util.HashMap;
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.Decision;
@@ -22,6 +24,7 @@ public final class Call {
 
   final Chain chain;
 
+  private final Map<String, String> answerHeaders = new HashMap<>();
   private final Sandbox sandbox;
 
   private final String key;
@@ -145,6 +148,12 @@ public final class Call {
     sandbox.deliver(this);
   }
 
+  /** Gives its coming answer a header, as if its destination kept that. */
+  public Call withAnswerHeader(String name, String value) {
+    answerHeaders.put(name.toLowerCase(Locale.ROOT), value);
+    return this;
+  }
+
   /** Answers 200 with an empty object. */
   public void succeed() {
     succeed(200, "{}");
@@ -175,7 +184,7 @@ public final class Call {
 
   private void answer(boolean succeeded, int status, Object body, boolean truncated) {
     sandbox.answer(
-        this, new ServiceAnswer(succeeded, status, Sandbox.toJson(body), truncated).bounded());
+        this, new ServiceAnswer(succeeded, status, Sandbox.toJson(body), truncated, Map.copyOf(answerHeaders)).bounded());
   }
 
   @Override

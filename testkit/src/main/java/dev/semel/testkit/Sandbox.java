@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import dev.semel.api.ReservedNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -208,7 +209,10 @@ public final class Sandbox {
       run.transaction.handlesTimer();
       apply(timer.key(), Chain.begin(0), decide(run, command::run));
     } catch (Refusal refusal) {
-      // As on a node, a refusal changes nothing and uses the timer up.
+      // As on a node, a refusal changes nothing and uses the timer up, unless it is a library's.
+      if (ReservedNames.isOfLibrary(timer.command())) {
+        throw refusal;
+      }
     }
     timers.remove(timer.change.row(), timer);
   }

@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.api.ReservedNames;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -311,8 +312,12 @@ public final class Timers {
 
     @Override
     public void onRefused(Refusal refusal, byte[] reply) {
-      failures.timerRefused(appKey, TimerId.decode(row.id()).name(), timer.command(), refusal);
-      consume(Event.TIMER_REFUSED);
+      if (ReservedNames.isOfLibrary(timer.command())) {
+        onFailed(refusal);
+      } else {
+        failures.timerRefused(appKey, TimerId.decode(row.id()).name(), timer.command(), refusal);
+        consume(Event.TIMER_REFUSED);
+      }
     }
 
     @Override

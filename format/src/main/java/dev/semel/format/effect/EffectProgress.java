@@ -178,7 +178,8 @@ public sealed interface EffectProgress {
         ServiceAnswer refusal = mark.heldRefusal().answer();
         out.int8(95).varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
         out.varint(mark.keyLifetimeMillis()).varint(mark.dueMillis());
-        out.varint(refusal.status()).bytes(refusal.body()).bool(refusal.truncated());
+        out.varint(refusal.storedStatus()).bytes(refusal.body()).bool(refusal.truncated());
+        refusal.writeHeaders(out);
         out.bool(mark.heldRefusal().mayAskAgain());
       }
       case Marked mark -> {
@@ -190,11 +191,10 @@ public sealed interface EffectProgress {
         }
       }
       case Unknown unknown -> out.int8(2).text(unknown.why());
-      case Answered(ServiceAnswer answer) ->
-          out.int8(answer.truncated() ? 5 : 3)
-              .bool(answer.succeeded())
-              .varint(answer.status())
-              .bytes(answer.body());
+      case Answered(ServiceAnswer answer) -> {
+        out.int8(answer.truncated() ? 5 : 3).bool(answer.succeeded());
+        answer.writeHeaders(out.varint(answer.storedStatus()).bytes(answer.body()));
+      }
     }
   }
 
@@ -204,7 +204,7 @@ public sealed interface EffectProgress {
       case 0 -> PLAIN;
       case 1 -> new Marked(in.varint(), in.varint(), "");
       case 2 -> new Unknown(in.text());
-      case 3, 5 -> new Answered(new ServiceAnswer(in.bool(), in.varint32(), in.bytes(), tag == 5));
+      case 3, 5 -> new Answered(new ServiceAnswer(in.bool(), in.varint32(), in.bytes(), tag == 5).andHeaders(in));
       case 4 -> new Marked(in.varint(), in.varint(), in.text());
       case 6 -> new Plain(in.varint());
       case 7 ->
@@ -226,7 +226,7 @@ public sealed interface EffectProgress {
               0,
               in.varint(),
               new HeldRefusal(
-                  new ServiceAnswer(false, in.varint32(), in.bytes(), in.bool()), in.bool()));
+                  new ServiceAnswer(false, in.varint32(), in.bytes(), in.bool()).andHeaders(in), in.bool()));
       default -> throw new ByteReader.Malformed("unknown progress of an effect: " + tag);
     };
   }

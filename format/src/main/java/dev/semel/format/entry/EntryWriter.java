@@ -133,7 +133,7 @@ public final class EntryWriter implements Version1.Target {
   /** Also logs the answer, so that a restore to an earlier time can run the handler again. */
   public void close(int destination, long sequence, ServiceAnswer answer) {
     begin(Step.CLOSE_WITH_ANSWER, destination).varint(distanceTo(destination, sequence));
-    write(answer);
+    answer.writeTo(steps);
   }
 
   /**
@@ -142,14 +142,8 @@ public final class EntryWriter implements Version1.Target {
    */
   public void answer(int destination, long sequence, ServiceAnswer answer, int rowBytes) {
     begin(Step.ANSWER, destination).varint(distanceTo(destination, sequence)).varint(rowBytes);
-    write(answer);
+    answer.writeTo(steps);
     answeredBytes += rowBytes;
-  }
-
-  private void write(ServiceAnswer answer) {
-    steps.varint(
-        answer.status() << 2 | (answer.truncated() ? 2 : 0) | (answer.succeeded() ? 1 : 0));
-    steps.bytes(answer.body());
   }
 
   /** See {@link Sequences#timesUncertain}. */

@@ -1,5 +1,6 @@
 package dev.semel.outbox.send;
 
+import java.util.Map;
 import static dev.semel.outbox.send.FormerPrimaries.SEND_WINDOW_MILLIS;
 import static java.util.Objects.requireNonNull;
 
@@ -335,8 +336,12 @@ public final class ThirdPartyProtocol implements CallProtocol {
     return destinationState.onFailure(Result.Failed.ofStatus(response.status(), 0));
   }
 
-  private static ServiceAnswer answer(boolean succeeded, Result.Response response) {
-    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated())
+  private ServiceAnswer answer(boolean succeeded, Result.Response response) {
+    Map<String, String> headers =
+        log.featureLevel() < FeatureLevel.FEWER_CHOICES
+            ? Map.of()
+            : destination.replies().keptHeadersOf(response);
+    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated(), headers)
         .bounded();
   }
 

@@ -1,5 +1,7 @@
 package dev.semel.primary.port;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param fallbacks more of them, for responses that a bare status of the destination may decide
  * @param trustsStatus whether no gateway stands before the service, so that a response which
  *     matches no rule means what its status says
+ * @param keptHeaders the lower-case names of the headers that an outcome has
  * @param namedFields the fields at the top of a JSON body that any of the rules looks into
  */
 public record ReplyRules(
@@ -50,6 +53,7 @@ public record ReplyRules(
     List<Rule> fallbacks,
     ApiOperations operations,
     boolean trustsStatus,
+    List<String> keptHeaders,
     Set<String> namedFields) {
   private static final Match USUAL_REPLAY = Match.header("idempotent-replayed", "true");
 
@@ -67,6 +71,8 @@ public record ReplyRules(
   public static final ReplyRules HTTP_STATUS =
       new ReplyRules(List.of(), NONE.replays, List.of(), List.of(), NONE.operations, true);
 
+  public static final int MOST_KEPT_HEADERS = 4;
+  private static final int LONGEST_KEPT_HEADER = 2048;
   private static final int PAYMENT_REQUIRED = 402;
   private static final byte[] NO_BODY = {};
 
@@ -102,6 +108,7 @@ public record ReplyRules(
         fallbacks,
         operations,
         trustsStatus,
+        List.of(),
         Stream.concat(
                 Stream.of(rules, preset, fallbacks).flatMap(List::stream).map(Rule::match),
                 replays.stream())
@@ -258,6 +265,27 @@ public record ReplyRules(
     return new ReplyRules(rules, others, preset, fallbacks, operations, trustsStatus);
   }
 
+  /** Call it last, since the other copies keep no headers. */
+  public ReplyRules keeping(List<String> names) {
+    return new ReplyRules(
+        rules, replays, preset, fallbacks, operations, trustsStatus, names, namedFields);
+  }
+
+  /** A value that is too long is left out, since a part of it would pass for the whole. */
+  public Map<String, String> keptHeadersOf(Result.Response response) {
+    if (keptHeaders.isEmpty()) {
+      return Map.of();
+    }
+    Map<String, String> kept = new HashMap<>();
+    for (String name : keptHeaders) {
+      String value = response.headers().apply(name);
+      if (value != null && value.length() <= LONGEST_KEPT_HEADER) {
+        kept.put(name, value);
+      }
+    }
+    return Map.copyOf(kept);
+  }
+
   /** Whether the provider would act no second time for a repeat of this call under its key. */
   public boolean allowsRepeat(String path, @Nullable Shape shape) {
     return (shape == null && operations.areAllRepeatable())
@@ -273,9 +301,9 @@ public record ReplyRules(
     return read(call.path(), row.shapeAsSent(), call.body(), response).meaning() == Meaning.DONE;
   }
 
-  /** Whether a 2xx whose body starts with this byte is a success, whatever its headers say. */
+  /** Whether a 2xx whose body starts with this byte is a success that needs no header. */
   public boolean ignoresHeadersOfSuccess(byte firstByte) {
-    return goesByStatus() && firstByte == '{';
+    return goesByStatus() && firstByte == '{' && keptHeaders.isEmpty();
   }
 
   private boolean goesByStatus() {

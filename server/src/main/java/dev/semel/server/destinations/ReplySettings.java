@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
@@ -26,6 +27,7 @@ final class ReplySettings {
   private static final int LOWEST_STATUS = 200;
   private static final int HIGHEST_STATUS = 599;
   private static final int CONFLICT = 409;
+  private static final String KEEP = "keep-headers";
 
   private ReplySettings() {}
 
@@ -52,7 +54,24 @@ final class ReplySettings {
               + " declines or defers with a 2xx");
     }
     ReplyRules all = provided.withRules(rules);
-    return replies.has("replayed") ? all.withReplays(matches(replies, "replayed", Map.of())) : all;
+    all = replies.has("replayed") ? all.withReplays(matches(replies, "replayed", Map.of())) : all;
+    return all.keeping(keptHeaders(replies));
+  }
+
+  private static List<String> keptHeaders(SettingsTable replies) {
+    List<String> names =
+        replies.someScalars(KEEP).stream().map(it -> it.toLowerCase(Locale.ROOT)).toList();
+    if (names.size() > ReplyRules.MOST_KEPT_HEADERS) {
+      throw replies.bad(KEEP, "may list at most " + ReplyRules.MOST_KEPT_HEADERS + " names");
+    }
+    for (String name : names) {
+      if (name.isEmpty() || HttpHeaderValidationUtil.validateToken(name) >= 0) {
+        throw replies.bad(KEEP, "lists '" + name + "', which is no name of a header");
+      } else if (name.equals("set-cookie")) {
+        throw replies.bad(KEEP, "lists set-cookie, but an answer is logged, and no secret may be");
+      }
+    }
+    return names;
   }
 
   /** A preset's rules are a destination's, in order, and may use the names of its operations. */

@@ -1,5 +1,6 @@
 package dev.semel.server.apps.outbox;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -30,23 +31,24 @@ public record OutcomeReport(
     @Nullable Verbatim body,
     @Nullable String text,
     @Nullable String base64,
-    @Nullable Boolean truncated) {
-  static final OutcomeReport PENDING = new OutcomeReport("pending", null, null, null, null, null);
+    @Nullable Boolean truncated,
+    @Nullable Map<String, String> headers) {
+  static final OutcomeReport PENDING = new OutcomeReport("pending", null, null, null, null, null, null);
   private static final OutcomeReport WITHDRAWN =
-      new OutcomeReport("withdrawn", null, null, null, null, null);
-  static final OutcomeReport SKIPPED = new OutcomeReport("skipped", null, null, null, null, null);
+      new OutcomeReport("withdrawn", null, null, null, null, null, null);
+  static final OutcomeReport SKIPPED = new OutcomeReport("skipped", null, null, null, null, null, null);
 
   /** Answers are cut to this as they arrive, but release 1.0.0 left longer ones pending. */
   private static final int MOST_BYTES = ServiceAnswer.MAX_BODY_BYTES;
 
   static OutcomeReport unfit(String why) {
     return new OutcomeReport(
-        "withdrawn", null, null, "the answer before it does not fit: " + why, null, null);
+        "withdrawn", null, null, "the answer before it does not fit: " + why, null, null, null);
   }
 
   static final OutcomeReport TAKEN =
       new OutcomeReport(
-          "skipped", null, null, "another effect has taken its once name", null, null);
+          "skipped", null, null, "another effect has taken its once name", null, null, null);
 
   /** An outcome as a client or a worker gets it. */
   public static OutcomeReport showing(Outcome outcome) {
@@ -65,7 +67,8 @@ public record OutcomeReport(
         null,
         null,
         Base64.getEncoder().encodeToString(kept),
-        (outcome.truncated() || kept.length < whole.length) ? true : null);
+        (outcome.truncated() || kept.length < whole.length) ? true : null,
+        outcome.headers().isEmpty() ? null : outcome.headers());
   }
 
   /** A stored answer as a client gets it. One that was cut is never JSON, even if it parses. */
@@ -75,6 +78,6 @@ public record OutcomeReport(
     boolean isUtf8 = Arrays.equals(decoded.getBytes(UTF_8), bytes);
     Verbatim json = isUtf8 && truncated == null ? Verbatim.parse(decoded).orElse(null) : null;
     return new OutcomeReport(
-        state, status, json, json == null ? decoded : null, isUtf8 ? null : base64, truncated);
+        state, status, json, json == null ? decoded : null, isUtf8 ? null : base64, truncated, headers);
   }
 }
