@@ -8,8 +8,8 @@ export interface HistoryOptions {
   answerBytes?: number;
 }
 
-/** The number in the last line's name. Clocks can stand or go back, so time alone is no order. */
-const LAST = "~h";
+/** @internal What a run writes under this name becomes its key's next line. */
+export const NEW_LINE = "~h/+";
 const LONGEST_TEXT = 200;
 
 /** @internal Milliseconds since 1970, as short text that sorts as they do. */
@@ -43,7 +43,6 @@ export class History {
 
   add(tx: Transaction, ran: string, outcome: Outcome | undefined, did: string[][]): void {
     const at = +tx.roughNow();
-    const number = Math.max(at, (tx.get<number>(LAST) ?? 0) + 1);
     const line =
       outcome === undefined
         ? { at, cause: tx.cause, ran, event: tx.eventId ?? "", did }
@@ -56,8 +55,7 @@ export class History {
             answer: this.#answerOf(outcome),
             did,
           };
-    tx.put(LAST, number, this.lifetime);
-    tx.put(`~h/${stamp(number)}`, line, this.lifetime);
+    tx.put(NEW_LINE, line, this.lifetime);
   }
 
   #answerOf({ body, text, base64 }: Outcome): string {

@@ -1,5 +1,6 @@
 import type { Application } from "./application.js";
 import { Refusal } from "./errors.js";
+import { NEW_LINE, stamp } from "./history.js";
 import { parseJson, writeJson } from "./json.js";
 import { type Call, type Cause, type Duration, type Message, millisOf, type Outcome } from "./transaction.js";
 
@@ -248,7 +249,9 @@ export class Sandbox {
 
   #apply(key: string, decision: Decision): void {
     const records = (decision.purge ? undefined : this.#records.get(key)) ?? new Map<string, unknown>();
-    for (const [name, value] of Object.entries(decision.put)) records.set(name, value);
+    for (const [name, value] of Object.entries(decision.put)) {
+      records.set(name === NEW_LINE ? `~h/${stamp(this.#runs)}` : name, value);
+    }
     for (const name of decision.delete) records.delete(name);
     this.#records.set(key, records);
 

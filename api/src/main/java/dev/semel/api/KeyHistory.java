@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a key's history, as one record for each run. */
 record KeyHistory(Duration lifetime, Predicate<String> keys, int answerBytes) {
-  /** The number in the last line's name. Clocks can stand or go back, so time alone is no order. */
-  private static final String LAST = "~h";
-
   private static final int LONGEST_TEXT = 200;
 
   /** In both kinds of line, each item of {@code did} is a code and the names that go with it. */
@@ -29,7 +26,6 @@ record KeyHistory(Duration lifetime, Predicate<String> keys, int answerBytes) {
 
   void add(Transaction tx, String handler, @Nullable Outcome outcome, List<List<String>> did) {
     long millis = tx.roughNow().toEpochMilli();
-    long number = Math.max(millis, tx.get(LAST, Long.class).orElse(0L) + 1);
     Object line =
         outcome == null
             ? new OfCommand(
@@ -46,8 +42,7 @@ record KeyHistory(Duration lifetime, Predicate<String> keys, int answerBytes) {
                 outcome.status(),
                 answerOf(outcome),
                 did);
-    tx.put(LAST, number, lifetime);
-    tx.put(ReservedNames.HISTORY + ReservedNames.stamp(number), line, lifetime);
+    tx.put(ReservedNames.NEW_LINE, line, lifetime);
   }
 
   private String answerOf(Outcome outcome) {

@@ -1,6 +1,7 @@
 package dev.semel.api;
 
 import java.util.Map;
+
 /** A destination's final answer to an effect. A timeout or a "try again" is never an outcome. */
 public interface Outcome {
   /**

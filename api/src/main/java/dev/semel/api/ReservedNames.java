@@ -1,16 +1,19 @@
 package dev.semel.api;
 
-import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Where {@link Tracking} keeps its records, for the node that reads them. Every name that starts
  * with {@code ~} is reserved for Semel's libraries. The TypeScript package uses the same names.
  */
 public final class ReservedNames {
-  /** What the names of a history's lines start with. The rest sorts by time. */
+  /** What the names of a history's lines start with. They sort in the order of their runs. */
   public static final String HISTORY = "~h/";
+
+  /** What a run writes under this name becomes its key's next line. */
+  public static final String NEW_LINE = HISTORY + "+";
 
   /**
    * A key's note of the lists that it is in, as a text with {@code STATE/SINCE/} for each. The

@@ -75,10 +75,10 @@ public final class Handlers {
       return answer.truncated();
     }
 
-  @Override
-  public Map<String, String> headers() {
-    return answer.headers();
-  }
+    @Override
+    public Map<String, String> headers() {
+      return answer.headers();
+    }
 
     @Override
     public <T> T body(Class<T> type) {

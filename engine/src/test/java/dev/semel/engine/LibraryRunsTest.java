@@ -47,7 +47,8 @@ class LibraryRunsTest implements Application {
             Set.of("pay"),
             (_, _) -> {},
             tx -> tx.emit(call("late").once(isMended ? "late" : "taken")));
-    events = Sequence.declare(registry, "events", (_, _) -> Objects.checkIndex(0, isMended ? 1 : 0));
+    events =
+        Sequence.declare(registry, "events", (_, _) -> Objects.checkIndex(0, isMended ? 1 : 0));
   }
 
   @Test

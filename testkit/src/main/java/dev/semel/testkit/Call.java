@@ -1,7 +1,5 @@
 package dev.semel.testkit;
 
-import java.util.HashMap;
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.Decision;
@@ -11,6 +9,8 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
 import dev.semel.format.effect.Terms;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +184,10 @@ public final class Call {
 
   private void answer(boolean succeeded, int status, Object body, boolean truncated) {
     sandbox.answer(
-        this, new ServiceAnswer(succeeded, status, Sandbox.toJson(body), truncated, Map.copyOf(answerHeaders)).bounded());
+        this,
+        new ServiceAnswer(
+                succeeded, status, Sandbox.toJson(body), truncated, Map.copyOf(answerHeaders))
+            .bounded());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import dev.semel.api.ReservedNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.app.RunOrigin;
@@ -44,7 +45,8 @@ final class Run implements RunOwner<Store.Name> {
 
   @Override
   public Store.Name find(String name) {
-    return new Store.Name(appKey.key(), name);
+    return new Store.Name(
+        appKey.key(), name.equals(ReservedNames.NEW_LINE) ? store.nextLine() : name);
   }
 
   @Override

@@ -1,10 +1,10 @@
 package dev.semel.testkit;
 
-import dev.semel.api.ReservedNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
 import dev.semel.api.Refusal;
+import dev.semel.api.ReservedNames;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;

@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import dev.semel.api.ReservedNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -21,6 +22,7 @@ final class Store {
   private final Map<Name, Value> values = new HashMap<>();
   private final Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
   private Duration now = Duration.ZERO;
+  private long lines;
 
   /**
    * The actions that have been emitted once, by key and name. They outlast a purge, and never
@@ -30,6 +32,10 @@ final class Store {
 
   Instant now() {
     return start.plus(now);
+  }
+
+  String nextLine() {
+    return ReservedNames.HISTORY + ReservedNames.stamp(lines++);
   }
 
   void advance(Duration time) {

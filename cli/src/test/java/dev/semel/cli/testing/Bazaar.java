@@ -49,7 +49,11 @@ public final class Bazaar implements Application {
           tx.emit(Effect.call("bus", "/captures", tx.key()).then("captured", "again"));
           return ORDER.enter(tx, "capturing");
         });
-    registry.outcome("captured", (tx, it) -> tx.schedule("close", Duration.ZERO, "close", it.headers().getOrDefault("location", "")));
+    registry.outcome(
+        "captured",
+        (tx, it) ->
+            tx.schedule(
+                "close", Duration.ZERO, "close", it.headers().getOrDefault("location", "")));
     registry.internal("close", String.class, ORDER::enter);
     registry.command(
         "nag",

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Refusal;
+import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Touched;
@@ -64,6 +65,7 @@ final class HandlerRun implements RunOwner<RowRef> {
   private final GroupApplications apps;
   private final TimerWriter timers;
   private final Function<Worker, WorkerRuns> workers;
+  private final LineNames lines;
   private final RunRows rows;
   private final Decision<RowRef> decision = new Decision<>();
   private final Fields.Builder<EffectField> ownFields = new Fields.Builder<>();
@@ -115,7 +117,9 @@ final class HandlerRun implements RunOwner<RowRef> {
       Outbox outbox,
       GroupApplications apps,
       TimerWriter timers,
-      Function<Worker, WorkerRuns> workers) {
+      Function<Worker, WorkerRuns> workers,
+      LineNames lines) {
+    this.lines = lines;
     this.log = log;
     this.pending = pending;
     this.outbox = outbox;
@@ -391,7 +395,9 @@ final class HandlerRun implements RunOwner<RowRef> {
     List<Touched<RowRef>> records = decision.records();
     List<byte[]> rowKeys = new ArrayList<>(records.size());
     for (int i = 0; i < records.size(); i++) {
-      rowKeys.add(records.get(i).row().key);
+      if (!LineNames.include(records.get(i))) {
+        rowKeys.add(records.get(i).row().key);
+      }
     }
     return (parent == null ? KeptNames.NONE : KeptNames.of(parent)).with(appKey(), rowKeys);
   }
@@ -532,7 +538,9 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   @Override
   public RowRef find(String name) {
-    return rows.find(appKey().record(name));
+    return name.equals(ReservedNames.NEW_LINE)
+        ? lines.next(appKey())
+        : rows.find(appKey().record(name));
   }
 
   @Override

@@ -77,6 +77,7 @@ public final class HandlerRunner {
             atWorkers.computeIfAbsent(
                 worker, it -> new WorkerRuns(it, ports, counters, pending, outbox));
     Twins twins = new Twins(ports, limits, log, clock, pending, outbox);
+    LineNames lines = new LineNames(log, pending);
     Runner runner =
         new Runner(
             log,
@@ -88,7 +89,7 @@ public final class HandlerRunner {
             purges,
             timerWriter,
             new DecisionWriter(log, clock, pending, outbox, messages, purges, timerWriter, twins),
-            () -> new HandlerRun(log, pending, outbox, apps, timerWriter, workers));
+            () -> new HandlerRun(log, pending, outbox, apps, timerWriter, workers, lines));
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionAdmission admission =
         new DecisionAdmission(ports, log, pending, outbox, messages, timerWriter);

@@ -69,7 +69,8 @@ final class Pins {
     Pins found = new Pins(log, pending, watermark, bucketOf(clock, wallMillis, decision.timers()));
     for (Touched<RowRef> record : decision.records()) {
       Duration lifetime = record.lifetime();
-      if (found.bucket > 0 || (lifetime != null && clock.bucketFor(lifetime) < latest)) {
+      if ((found.bucket > 0 || (lifetime != null && clock.bucketFor(lifetime) < latest))
+          && !LineNames.include(record)) {
         found.pins.put(record.row(), pending.find(appKey.pinOf(record.row().key)));
       }
     }

@@ -1,10 +1,10 @@
 package dev.semel.engine.command;
 
-import dev.semel.api.ReservedNames;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.semel.api.Refusal;
+import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;

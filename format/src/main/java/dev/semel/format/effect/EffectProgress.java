@@ -204,7 +204,9 @@ public sealed interface EffectProgress {
       case 0 -> PLAIN;
       case 1 -> new Marked(in.varint(), in.varint(), "");
       case 2 -> new Unknown(in.text());
-      case 3, 5 -> new Answered(new ServiceAnswer(in.bool(), in.varint32(), in.bytes(), tag == 5).andHeaders(in));
+      case 3, 5 ->
+          new Answered(
+              new ServiceAnswer(in.bool(), in.varint32(), in.bytes(), tag == 5).andHeaders(in));
       case 4 -> new Marked(in.varint(), in.varint(), in.text());
       case 6 -> new Plain(in.varint());
       case 7 ->
@@ -226,7 +228,8 @@ public sealed interface EffectProgress {
               0,
               in.varint(),
               new HeldRefusal(
-                  new ServiceAnswer(false, in.varint32(), in.bytes(), in.bool()).andHeaders(in), in.bool()));
+                  new ServiceAnswer(false, in.varint32(), in.bytes(), in.bool()).andHeaders(in),
+                  in.bool()));
       default -> throw new ByteReader.Malformed("unknown progress of an effect: " + tag);
     };
   }

@@ -1,11 +1,11 @@
 package dev.semel.format.effect;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A service's final word on an effect.
@@ -42,7 +42,8 @@ public record ServiceAnswer(
   /** Reads the form that a step of an entry has. */
   public static ServiceAnswer readFrom(ByteReader in) {
     int head = in.varint32();
-    return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0).andHeaders(in);
+    return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0)
+        .andHeaders(in);
   }
 
   /** Passes over what {@link #readFrom} would read. */

@@ -1,6 +1,5 @@
 package dev.semel.outbox.send;
 
-import java.util.Map;
 import static dev.semel.outbox.send.FormerPrimaries.SEND_WINDOW_MILLIS;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +30,7 @@ import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -341,7 +341,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
         log.featureLevel() < FeatureLevel.FEWER_CHOICES
             ? Map.of()
             : destination.replies().keptHeadersOf(response);
-    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated(), headers)
+    return new ServiceAnswer(
+            succeeded, response.status(), response.body(), response.truncated(), headers)
         .bounded();
   }
 

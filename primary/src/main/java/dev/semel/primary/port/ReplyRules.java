@@ -1,7 +1,5 @@
 package dev.semel.primary.port;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,8 +19,10 @@ import dev.semel.format.effect.Shape;
 import dev.semel.primary.port.ApiOperations.Operation;
 import dev.semel.primary.port.ApiOperations.Request;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;

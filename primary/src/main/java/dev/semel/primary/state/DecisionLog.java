@@ -195,6 +195,11 @@ public final class DecisionLog {
     setGroupFields(groupFields.with(GroupField.LAST_ERASURE, clock.seconds() + 1));
   }
 
+  /** The op of the open entry, or of the next one. */
+  public long unsealedOp() {
+    return primaryLog.lastOp() + 1;
+  }
+
   /** The op that covers everything decided so far. */
   public long tipOp() {
     return primaryLog.lastOp() + (entryOpen ? 1 : 0);

@@ -1,6 +1,5 @@
 package dev.semel.server.destinations;
 
-import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
@@ -13,6 +12,7 @@ import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.server.settings.SettingsTable;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.semel.server.apps.outbox;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -9,6 +8,7 @@ import dev.semel.app.json.Verbatim;
 import dev.semel.format.effect.ServiceAnswer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +33,12 @@ public record OutcomeReport(
     @Nullable String base64,
     @Nullable Boolean truncated,
     @Nullable Map<String, String> headers) {
-  static final OutcomeReport PENDING = new OutcomeReport("pending", null, null, null, null, null, null);
+  static final OutcomeReport PENDING =
+      new OutcomeReport("pending", null, null, null, null, null, null);
   private static final OutcomeReport WITHDRAWN =
       new OutcomeReport("withdrawn", null, null, null, null, null, null);
-  static final OutcomeReport SKIPPED = new OutcomeReport("skipped", null, null, null, null, null, null);
+  static final OutcomeReport SKIPPED =
+      new OutcomeReport("skipped", null, null, null, null, null, null);
 
   /** Answers are cut to this as they arrive, but release 1.0.0 left longer ones pending. */
   private static final int MOST_BYTES = ServiceAnswer.MAX_BODY_BYTES;
@@ -78,6 +80,12 @@ public record OutcomeReport(
     boolean isUtf8 = Arrays.equals(decoded.getBytes(UTF_8), bytes);
     Verbatim json = isUtf8 && truncated == null ? Verbatim.parse(decoded).orElse(null) : null;
     return new OutcomeReport(
-        state, status, json, json == null ? decoded : null, isUtf8 ? null : base64, truncated, headers);
+        state,
+        status,
+        json,
+        json == null ? decoded : null,
+        isUtf8 ? null : base64,
+        truncated,
+        headers);
   }
 }

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       AblateCommand.class,
       TimerBenchCommand.class,
       MessageBenchCommand.class,
+      ListBenchCommand.class,
       ChaosCommand.class,
       InterfaceBenchCommand.class,
       ServicesCommand.class,

@@ -28,6 +28,9 @@ final class TrackedLarkfield {
 
   /** Each order puts its customer into a list, and its payment's outcome takes them out. */
   public static final class WithList implements Application {
+    /** The state that the command {@code mark} enters, for good. */
+    static final String LATE = "late";
+
     private static final State CUSTOMER = new State("customer's state", "idle");
 
     @Override
@@ -37,8 +40,10 @@ final class TrackedLarkfield {
 
     @Override
     public void register(Registry plain, Settings settings) {
+      Registry registry = new Tracking().list(CUSTOMER, "paying", "paying-again", LATE).on(plain);
+      registry.command("mark", byte[].class, (tx, _) -> CUSTOMER.enter(tx, LATE));
       new Extended(
-              new Tracking().list(CUSTOMER, "paying", "paying-again").on(plain),
+              registry,
               tx ->
                   CUSTOMER.enter(tx, CUSTOMER.of(tx).equals("paying") ? "paying-again" : "paying"),
               (tx, _) -> CUSTOMER.enter(tx, "idle"))
