@@ -163,8 +163,10 @@ export class Sandbox {
       get isCancelled() {
         return isCancelled();
       },
-      succeed: (body = {}, status = 200, headers) => this.#answer(open, { state: "succeeded", status, body, ...(headers && { headers }) }),
-      refuse: (status, body = {}, headers) => this.#answer(open, { state: "refused", status, body, ...(headers && { headers }) }),
+      succeed: (body = {}, status = 200, headers) =>
+        this.#answer(open, { state: "succeeded", status, body, ...(headers && { headers }) }),
+      refuse: (status, body = {}, headers) =>
+        this.#answer(open, { state: "refused", status, body, ...(headers && { headers }) }),
       withdraw: () => {
         if (!isCancelled()) throw new Error("only a call that is cancelled or past its deadline can be withdrawn");
         this.#answer(open, { state: "withdrawn" });

@@ -166,7 +166,7 @@ public final class OperatorControls {
       }
       return state != discard.expected()
           ? "it was expected to be " + discard.expected().label()
-          : null;
+          : GroupRequest.DiscardEffect.whyNot(effect.row());
     } else if (state == State.REFUSED
         || (answered && !(change instanceof GroupRequest.RetryEffect))) {
       return "it has its answer, and can only be discarded";

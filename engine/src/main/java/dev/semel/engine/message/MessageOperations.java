@@ -121,6 +121,9 @@ public final class MessageOperations {
   }
 
   private static @Nullable String whyNot(GroupRequest.ChangeMessage change, MessageRow row) {
+    if (change.verb() == GroupRequest.ChangeMessage.Verb.DISCARD_OUTCOME) {
+      return GroupRequest.DiscardEffect.whyNot(row.effect());
+    }
     return change.lacksBody() && row.effect().needsAnswer()
         ? GroupRequest.ResolveEffect.NEEDS_BODY
         : null;

@@ -1,7 +1,9 @@
 package dev.semel.primary.request;
 
+import dev.semel.api.ReservedNames;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
@@ -192,7 +194,14 @@ public sealed interface GroupRequest {
   }
 
   /** Drops a pending outcome without running its handler, or forgets a kept refusal. */
-  record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {}
+  record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {
+    /** Why this effect's pending outcome cannot be dropped; or null. */
+    public static @Nullable String whyNot(EffectRow effect) {
+      return ReservedNames.isOfLibrary(effect.intent().handler())
+          ? "a flow would wait for it for good; deploy a handler that takes it, or purge its key"
+          : null;
+    }
+  }
 
   /** Stops or restarts this group's calls to a destination. An alarm stays as it is. */
   record SetPaused(String destination, boolean paused) implements Operation {}

@@ -14,7 +14,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "lists", description = "Runs `bench --track list`, and reads a long list beside it.")
+@Command(
+    name = "lists",
+    description = "Runs `bench --track list`, and reads a long list beside it.")
 final class ListBenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private Workload workload;

@@ -69,7 +69,8 @@ public final class ListBench implements AutoCloseable {
     listed.addAll(page.findValuesAsText("key"));
     Set<String> distinct = new HashSet<>(listed);
     boolean isExact =
-        listed.size() == keys && IntStream.range(0, keys).allMatch(it -> distinct.contains(keyOf(it)));
+        listed.size() == keys
+            && IntStream.range(0, keys).allMatch(it -> distinct.contains(keyOf(it)));
     out.printf(
         "List       %,d keys of %,d, %s, in %,d ms; its first page took %s ms%n",
         listed.size(),
