@@ -215,7 +215,7 @@ After the code was split into packages, the patches no longer applied, so each w
 | 16b | A snapshot lacks one | 2 | Stored rows differ from the log |
 | 17 | A view waits only half of an unfenced lease | 399 | An old view's effect is taken |
 | 18 | A refusal is believed after a doubt | 10 | A kept refusal is not the service's verdict |
-| 23 | A call has no deadline | 111 | A call is written after the operator's word |
+| 23 | A call has no deadline | 111; later a script | A call is written after the operator's word |
 | 24 | An operator need not wait for an earlier primary's calls | 760 | An effect happens twice |
 | 25 | A key is trusted at a new address | 51 | A card is charged twice |
 | 26 | A receiver closes effects that it has lost | 10 | No alarm follows a loss |

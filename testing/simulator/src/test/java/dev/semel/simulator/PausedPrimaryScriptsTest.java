@@ -56,6 +56,23 @@ class PausedPrimaryScriptsTest {
     assertThat(writtenNanos).isEqualTo(bySuccessor);
   }
 
+  /** Its connection outlasts such a pause, so only the call's deadline stops it. */
+  @Test
+  void norDoesAWokenProcess() {
+    start(FeatureLevel.HIGHEST);
+    call(Provider.CARDS, 0);
+    semel.run(SECOND);
+    writtenNanos.clear();
+    semel.services.whenKeyedCallWaits(_ -> primary.process().pause(20 * SECOND));
+    call(Provider.CARDS, 0);
+    semel.run(15 * SECOND);
+    List<Long> bySuccessor = List.copyOf(writtenNanos);
+    semel.run(15 * SECOND);
+
+    assertThat(bySuccessor).isNotEmpty();
+    assertThat(writtenNanos).isEqualTo(bySuccessor);
+  }
+
   /** The two that are left cannot change the view, so they confirm it when the primary wakes. */
   @ParameterizedTest
   @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
