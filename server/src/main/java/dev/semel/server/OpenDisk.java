@@ -34,6 +34,7 @@ final class OpenDisk implements Closeable {
   private static final int WRITERS = 2;
   private static final int HIGH_PRIORITY = 4;
   private static final int COPIERS = 4;
+  private static final int URGENT_COPIERS = 16;
   private static final int CLUSTER_DIGITS = 12;
 
   private final List<ExecutorService> pools = new ArrayList<>();
@@ -58,6 +59,9 @@ final class OpenDisk implements Closeable {
 
   final Executor highPriority = pool("store-high-priority", HIGH_PRIORITY, Thread.NORM_PRIORITY);
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
+
+  /** The groups that wait for these threads use no processor meanwhile, so they may take all. */
+  final Executor urgentCopiers = pool("store-urgent-copier", URGENT_COPIERS, Thread.NORM_PRIORITY);
 
   OpenDisk(
       DataFolder folder,

@@ -19,10 +19,19 @@ final class SnapshotIntake {
   private static final int SLOTS = 4;
 
   /**
-   * The chunks that all repairs together may have on their way. Those of 1 MiB fit a source's queue
-   * for this node, and carry 200 MB/s over a round trip of 70 ms.
+   * One transfer mostly waits, for a sync, a turn of its loop or a round trip. It takes this many to
+   * fill a machine, which has nothing better to do while its groups are down.
+   */
+  private static final int URGENT_SLOTS = 20;
+
+  /**
+   * The chunks that all repairs together may have on their way. Those of 1 MiB carry 200 MB/s over
+   * a round trip of 70 ms.
    */
   private static final int WINDOW_CHUNKS = 14;
+
+  /** In every urgent slot, so many fit a source's queue for this node. */
+  private static final int LEAST_WINDOW_CHUNKS = 2;
 
   /** Keeps one source from bearing the whole load or, if it is slow, from holding every slot. */
   private static final int SLOTS_PER_SOURCE = 2;
@@ -94,7 +103,7 @@ final class SnapshotIntake {
     long now = nanoTime.getAsLong();
     boolean inTurn =
         now - urgentUntilNanos >= 0 && Collections.frequency(sources, source) < SLOTS_PER_SOURCE;
-    if (sources.size() < SLOTS && (urgent || inTurn)) {
+    if (urgent ? sources.size() < URGENT_SLOTS : sources.size() < SLOTS && inTurn) {
       sources.add(source);
       return true;
     }
@@ -106,7 +115,7 @@ final class SnapshotIntake {
 
   /** One repair's share of the window. */
   synchronized int windowChunks() {
-    return WINDOW_CHUNKS / sources.size();
+    return Math.max(LEAST_WINDOW_CHUNKS, WINDOW_CHUNKS / sources.size());
   }
 
   synchronized void end(Member source) {

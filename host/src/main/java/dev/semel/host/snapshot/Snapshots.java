@@ -23,7 +23,7 @@ public final class Snapshots {
   private final FrameSender frames;
   private final StateStore store;
   private final Executor copiers;
-  private final Executor highPriority;
+  private final Executor urgentCopiers;
   private final SnapshotIntake intake;
   private final HostSettings settings;
 
@@ -37,7 +37,7 @@ public final class Snapshots {
     this.frames = frames;
     store = ports.store();
     copiers = lifecycle.bind(ports.copiers());
-    highPriority = lifecycle.bind(ports.highPriority());
+    urgentCopiers = lifecycle.bind(ports.urgentCopiers());
     intake =
         new SnapshotIntake(
             settings.snapshotBytesPerSecond(), settings.copyRates(), ports.log().nanoTime());
@@ -68,7 +68,7 @@ public final class Snapshots {
 
   /** A snapshot's disk work has low priority, unless the group cannot commit without it. */
   private StoreQueue queue(GroupTasks tasks, boolean urgent) {
-    return new StoreQueue(urgent ? highPriority : copiers, tasks);
+    return new StoreQueue(urgent ? urgentCopiers : copiers, tasks);
   }
 
   private BiConsumer<Member, SnapshotMessage> sender(GroupTasks tasks) {
