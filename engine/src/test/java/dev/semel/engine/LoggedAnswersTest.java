@@ -76,6 +76,24 @@ class LoggedAnswersTest {
   }
 
   @Test
+  void aNewCallIsNotInDoubtThoughInheritedAnswersAwaitTheirHandlers() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    emit(20);
+    group.runSeconds(1);
+    group.heldReads = null;
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("not yet");
+        };
+    group.newView();
+    app.run(tx -> tx.emit(Effect.call("pay", "", 0)));
+
+    assertThat(group.primary.report().pendingOutcomes()).isEqualTo(20);
+    assertThat(group.report("pay").open()).isOne();
+    assertThat(group.report("pay").inDoubt()).isZero();
+  }
+
+  @Test
   void anAnswerWhoseHandlerRunsSoonIsNotLogged() {
     start(DestinationKind.IDEMPOTENCY_KEY);
     emit(1);

@@ -153,7 +153,7 @@ public final class QueueStatus {
         dispatcher.inFlight(),
         progress.unknown(),
         Math.toIntExact(progress.refusals()),
-        Math.min(open, inheritedOpen),
+        Math.min(open, inheritedOpen - progress.inheritedPendingOutcomes()),
         sequences.open() == 0
             ? 0
             : Math.max(

@@ -123,7 +123,7 @@ final class QueueWiring {
     stored = new StoredEffects(reader, applied.storedThrough(), clock.lastCommandId());
     storedCommands = new StoredCommands(reader, stored);
     ready = new ReadyQueues(log, new BacklogSearch(table, stored, ports.nanos()));
-    progress = new ProgressLog(log, clock, destinationState);
+    progress = new ProgressLog(log, clock, destinationState, inheritedThrough);
     acknowledgements =
         new Acknowledgements(
             view.limits(),

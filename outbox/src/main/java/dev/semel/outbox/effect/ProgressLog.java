@@ -30,11 +30,17 @@ public final class ProgressLog {
   private final DecisionLog log;
   private final GroupClock clock;
   private final DestinationState destinationState;
+  private final long inheritedThrough;
   private final Count unknown = new Count();
-  private final Count pendingOutcomes = new Count();
   private final Count refusals = new Count();
+  private final Count pendingOutcomes = new Count();
 
-  public ProgressLog(DecisionLog log, GroupClock clock, DestinationState destinationState) {
+  /** The part of those that this view has emitted. */
+  private long ownPendingOutcomes;
+
+  public ProgressLog(
+      DecisionLog log, GroupClock clock, DestinationState destinationState, long inheritedThrough) {
+    this.inheritedThrough = inheritedThrough;
     this.log = log;
     this.clock = clock;
     this.destinationState = destinationState;
@@ -53,6 +59,10 @@ public final class ProgressLog {
 
   public long pendingOutcomes() {
     return pendingOutcomes.total();
+  }
+
+  public long inheritedPendingOutcomes() {
+    return pendingOutcomes() - ownPendingOutcomes;
   }
 
   public void amend(OpenEffect effect, EffectProgress progress) {
@@ -78,8 +88,8 @@ public final class ProgressLog {
   /** Logs an effect's answer. That takes a tenth of the bytes that its row would. */
   public void answer(OpenEffect effect, ServiceAnswer answer) {
     EffectRow row = effect.row().with(new EffectProgress.Answered(answer));
-    count(effect.row(), -1);
-    count(row, 1);
+    count(effect, effect.row(), -1);
+    count(effect, row, 1);
     log.entry()
         .answer(effect.destination(), effect.sequence, answer, (int) effect.row().heapBytes());
     effect.amend(row, log.tipOp());
@@ -92,8 +102,8 @@ public final class ProgressLog {
   }
 
   private void write(OpenEffect effect, EffectRow row) {
-    count(effect.row(), -1);
-    count(row, 1);
+    count(effect, effect.row(), -1);
+    count(effect, row, 1);
     log.entry().amend(effect.destination(), effect.sequence, row);
   }
 
@@ -165,7 +175,7 @@ public final class ProgressLog {
   public void onClosed(OpenEffect effect) {
     // The row is out of the cache. It can be unknown only if an operator has given a doubt up.
     if (effect.isAnswered() || effect.state().isInDoubt()) {
-      count(effect.row(), -1);
+      count(effect, effect.row(), -1);
     }
   }
 
@@ -176,6 +186,13 @@ public final class ProgressLog {
       count.unloaded = Math.max(0, count.unloaded - 1);
       count(row, 1);
     }
+  }
+
+  private void count(OpenEffect effect, EffectRow row, int change) {
+    if (effect.sequence > inheritedThrough && pendingOutcomes.equals(countOf(row))) {
+      ownPendingOutcomes += change;
+    }
+    count(row, change);
   }
 
   private void count(EffectRow row, int change) {

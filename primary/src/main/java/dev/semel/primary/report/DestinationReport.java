@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param open every effect that is not closed, unknown and spilled ones included
  * @param refused the refused effects with no handler that are kept for an operator
  * @param fencedView the view that the receiver has confirmed to this primary, or -1
- * @param inDoubt inherited effects that are still open
+ * @param inDoubt those of the open ones that an earlier primary emitted
  * @param unreachable whether calls have only failed for a while; another node may do better
  * @param rateLimited set in place of {@code unreachable} if the last failure was a 429
  * @param alarm why the destination is halted, if it is

@@ -119,15 +119,15 @@ final class InDoubt implements Scenario {
         "the services see them closed", () -> haveClosed(context, held.toClose()));
     context.claims.timed(
         "they close quickly", ScenarioContext.millisSince(killedNanos), CLOSED_MILLIS, "ms");
-    awaitClosed(context, "they all close");
+    context.await("none is left in doubt", status -> status.serving() && inDoubt(status) == 0);
     context.claims.timed(
-        "so do those never sent, which wait for their service",
+        "those never sent have their answers",
         ScenarioContext.millisSince(killedNanos),
         UNSENT_MILLIS,
         "ms");
-    context.await("their follow-ons are sent", this::haveFollowOnsLeft);
+    context.await("their handlers have run, and their follow-ons are sent", this::haveFollowOnsLeft);
     context.claims.timed(
-        "their follow-ons are sent",
+        "their handlers have run, and their follow-ons are sent",
         ScenarioContext.millisSince(killedNanos),
         FOLLOW_ON_MILLIS,
         "ms");
@@ -135,13 +135,8 @@ final class InDoubt implements Scenario {
 
   /** Whether every handler has run, and no more calls wait than a tenth of a second brings. */
   private boolean haveFollowOnsLeft(ClusterStatus clusterStatus) {
-    long pending =
-        clusterStatus.answers().values().stream()
-            .flatMap(node -> node.groups().stream())
-            .mapToLong(group -> group.report() == null ? 0 : group.report().pendingOutcomes())
-            .sum();
     return clusterStatus.serving()
-        && pending == 0
+        && pending(clusterStatus) == 0
         && Primaries.sum(clusterStatus, _ -> true, it -> it.open() - it.inFlight())
             < usualRate() * 6 / 10;
   }
@@ -203,8 +198,8 @@ final class InDoubt implements Scenario {
   }
 
   private static void awaitClosed(ScenarioContext context, String claim) throws Exception {
-    context.await(claim, clusterStatus -> clusterStatus.serving() && inDoubt(clusterStatus) == 0);
-    context.claims.check(claim, true, "no primary reports an effect in doubt");
+    context.await(claim, status -> status.serving() && inDoubt(status) + pending(status) == 0);
+    context.claims.check(claim, true, "no primary reports an effect in doubt, or a handler to run");
   }
 
   private static void recover(ScenarioContext context) throws Exception {
@@ -220,6 +215,14 @@ final class InDoubt implements Scenario {
       held += context.services.counters(service).held();
     }
     return held;
+  }
+
+  /** The answers that are logged, and whose handlers have yet to run. */
+  private static long pending(ClusterStatus clusterStatus) {
+    return clusterStatus.answers().values().stream()
+        .flatMap(node -> node.groups().stream())
+        .mapToLong(group -> group.report() == null ? 0 : group.report().pendingOutcomes())
+        .sum();
   }
 
   private static long inDoubt(ClusterStatus clusterStatus) {
