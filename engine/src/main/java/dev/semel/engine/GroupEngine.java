@@ -134,6 +134,7 @@ public final class GroupEngine {
     parts = assemble.apply(applier);
     sources = sourcesOf(parts);
     onCheckpoint(checkpointOp);
+    parts.outbox.tick(); // Clients wait for the fences that this sends.
     requestFlushIfWorkWaits(parts);
   }
 

@@ -140,6 +140,11 @@ public final class Replica {
     return role() instanceof Backup || role() instanceof Primary ? state.primary() : null;
   }
 
+  /** Whether this backup would pre-vote for itself if its primary's node were lost now. */
+  public boolean isHeir() {
+    return role() instanceof Backup && state.self.equals(roles.preVotes().heir());
+  }
+
   public @Nullable Primary primaryRole() {
     return role() instanceof Primary primaryRole ? primaryRole : null;
   }

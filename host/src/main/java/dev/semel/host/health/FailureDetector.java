@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,9 @@ public final class FailureDetector {
    */
   private static final long LATE_CLOSE_NANOS = MILLISECONDS.toNanos(2_000);
 
+  /** A heartbeat is overdue after one part in so many of the allowed silence. */
+  private static final int PARTS_OF_SILENCE = 3;
+
   private static final class Peer {
     /**
      * The disk, boot and position in the node's last heartbeat, whether or not that boot is
@@ -73,6 +77,9 @@ public final class FailureDetector {
 
     boolean wantsReplies;
     long silentAfterNanos;
+
+    /** When its next heartbeat is overdue, unless that has been reported. */
+    long overdueNanos = Long.MAX_VALUE;
 
     /** When the node last fell silent. */
     long silentSinceNanos;
@@ -180,7 +187,9 @@ public final class FailureDetector {
     from.link.sampleLoss(() -> frames.retransmissions(envelope.fromNode()), clock.nanos());
     cluster.setRoundTrip(envelope.fromNode(), from.link.meanRoundTripNanos());
     from.wantsReplies = heartbeat.wantsReplies();
-    from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(from.link);
+    long allowedNanos = allowedSilenceNanos(from.link);
+    from.silentAfterNanos = clock.nanos() + allowedNanos;
+    from.overdueNanos = clock.nanos() + allowedNanos / PARTS_OF_SILENCE;
     if (isHeard(from) && !wasHeard) {
       from.inTouch = true;
       cluster.setSilent(envelope.fromNode(), false);
@@ -329,11 +338,22 @@ public final class FailureDetector {
     return up != judged.up().size();
   }
 
-  /** When the first of the peers that are up will count as down, unless it is heard again. */
+  /** Names each peer that is still up, once for each of its heartbeats that is overdue. */
+  public void takeOverdue(IntConsumer action) {
+    peers.forEach(
+        (node, peer) -> {
+          if (isUp(peer) && clock.nanos() >= peer.overdueNanos) {
+            peer.overdueNanos = Long.MAX_VALUE;
+            action.accept(node);
+          }
+        });
+  }
+
+  /** When the first of the peers that are up will be overdue or down, unless it is heard again. */
   public long firstTimeoutNanos() {
     long first = Long.MAX_VALUE;
     for (Peer peer : peers.values()) {
-      first = isUp(peer) ? Math.min(first, peer.silentAfterNanos) : first;
+      first = isUp(peer) ? Math.min(first, Math.min(peer.overdueNanos, peer.silentAfterNanos)) : first;
     }
     return first;
   }

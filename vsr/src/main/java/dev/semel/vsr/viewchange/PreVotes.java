@@ -58,23 +58,32 @@ public final class PreVotes {
         : preVotes.values().stream().mapToLong(PreVote::wanted).max().orElseThrow();
   }
 
+  /** The member that this replica would pre-vote for if the primary's node were lost now. */
+  public Member heir() {
+    Members members = state.members();
+    return members.primaryOf(fittestOfNext(members.size() - 1, /* firstTry= */ true));
+  }
+
   /**
    * The first of the next views whose primary is the healthiest, as this node sees them. Among
    * equals a warm one is better, and then a preferred one, but only just after a node is lost. If
    * its view fails too, the others get their turns.
    */
   private long nextPromisingView() {
-    Members members = state.members();
-    long best = state.view() + 1;
     if (!state.majorityLooksAtLeast(Health.SLOW_DISK)) {
       // This node cannot reach a majority. It would rate itself the healthiest although it cannot
       // lead, so it just names the next view.
-      return best;
+      return state.view() + 1;
     }
+    return fittestOfNext(state.members().size(), !state.looksAtLeast(Health.SLOW_DISK, state.primary()));
+  }
+
+  private long fittestOfNext(int views, boolean firstTry) {
+    Members members = state.members();
+    long best = state.view() + 1;
     Comparator<Member> fittestFirst =
         Comparator.comparing(state.host::isCold).thenComparingInt(state.host::rankOf);
-    boolean firstTry = !state.looksAtLeast(Health.SLOW_DISK, state.primary());
-    for (long view = best + 1; view <= state.view() + members.size(); view++) {
+    for (long view = best + 1; view <= state.view() + views; view++) {
       Member other = members.primaryOf(view);
       Member chosen = members.primaryOf(best);
       int healthier = state.host.healthOf(other).compareTo(state.host.healthOf(chosen));
