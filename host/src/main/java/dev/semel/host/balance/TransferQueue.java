@@ -5,8 +5,11 @@ import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.ClusterHealth.Exit;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.TransferTarget;
+import dev.semel.vsr.log.Member;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -28,6 +31,9 @@ public final class TransferQueue {
 
   /** When the next hand-over is due, or if none is left, the next plan. */
   private long dueNanos;
+
+  /** When each of the plan's targets can take its next group. */
+  private final Map<Member, Long> readyNanos = new HashMap<>();
 
   private long mapsDueNanos;
   private long gapNanos;
@@ -55,16 +61,28 @@ public final class TransferQueue {
     if (planned.isEmpty() && now >= dueNanos) {
       consider(planner.get(), now, health);
     }
-    if (planned.isEmpty() || ((now < dueNanos || awaitsKeyMaps(now, health)) && !urgent)) {
+    if (planned.isEmpty()
+        || ((now < dueNanos || awaitsKeyMaps(now, health) || awaitsRamp(now, health)) && !urgent)) {
       return List.of();
     }
     List<Move> due = Stream.generate(planned::remove).limit(urgent ? planned.size() : 1).toList();
     dueNanos = now + (planned.isEmpty() ? SETTLE_NANOS : gapNanos);
+    for (Move move : due) {
+      long rampNanos = (long) (1e9 * move.offered() / Balancing.RAMP_PER_SECOND);
+      readyNanos.put(
+          move.to(), now + Math.min(rampNanos, Balancing.LONGEST_RAMP_NANOS / announced.size()));
+    }
     return due;
   }
 
   public List<TransferTarget> transferTargets() {
     return announced;
+  }
+
+  /** A starved node's clients are worse off than they would be anywhere else. */
+  private boolean awaitsRamp(long now, ClusterHealth health) {
+    return now < readyNanos.getOrDefault(planned.element().to(), now)
+        && health.exit() != Exit.STARVED;
   }
 
   /** A primary without its maps is many times slower, so only a node in trouble does not wait. */
@@ -100,6 +118,7 @@ public final class TransferQueue {
     }
     missedGainNanos = 0;
     planned.addAll(moves);
+    readyNanos.clear();
     announced =
         moves.stream()
             .map(move -> new TransferTarget(move.group(), move.to().node(), move.offered()))

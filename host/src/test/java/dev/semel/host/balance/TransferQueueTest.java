@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 2 is always offered the same plan. */
 class TransferQueueTest {
@@ -76,6 +79,20 @@ class TransferQueueTest {
     assertThat(run(20_000, drained)).isEmpty();
     assertThat(run(10, new ClusterHealth(SELF, up, 64, Room.ENOUGH, ClusterHealth.Exit.STOPPING)))
         .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SLOW_DISK, 1500, 1, 3", "SLOW_DISK, 1500, 4, 10", "SLOW_DISK, 10, 1, 12", "STARVED, 1500, 1, 12"})
+  void busyGroupsReachOneNodeSlowlyUnlessTheirOwnIsStarved(
+      ClusterHealth.Exit exit, long offered, int targets, int made) {
+    plan =
+        new Balancer.Plan(
+            IntStream.range(0, 12)
+                .mapToObj(it -> new Move(it, new Member(3 + it % targets, 1), offered, false, ""))
+                .toList(),
+            1);
+
+    assertThat(run(900, new ClusterHealth(SELF, Map.of(), 64, Room.ENOUGH, exit))).hasSize(made);
   }
 
   private void awaitAnnouncement() {
