@@ -4,6 +4,7 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.host.port.Network;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.storage.StateStore;
@@ -26,6 +27,7 @@ record ReplicaPorts(
     GroupExecutor executor,
     KnownCluster cluster,
     StateStore store,
+    Network network,
     LongSupplier logPosition,
     LongConsumer whenDurable)
     implements ReplicaHost {
@@ -95,6 +97,11 @@ record ReplicaPorts(
   @Override
   public long nanosSincePulse(Member member) {
     return executor.loop().nanosSincePulse(member.node());
+  }
+
+  @Override
+  public long queuedBytesFor(Member member) {
+    return network.queuedBytes(member.node());
   }
 
   @Override

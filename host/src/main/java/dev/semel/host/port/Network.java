@@ -24,6 +24,11 @@ public interface Network {
    */
   void send(int node, int channel, byte[] frame, int length);
 
+  /** The bytes on the groups' channel that wait here, since the node or the way to it is slow. */
+  default long queuedBytes(int node) {
+    return 0;
+  }
+
   /** How many packets with heartbeats have been sent again, on the present connection to a node. */
   default long retransmissions(int node) {
     return 0;

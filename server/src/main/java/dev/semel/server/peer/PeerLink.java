@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink {
   /**
    * A frame is accepted while fewer bytes than this are queued, so even the largest frame fits an
-   * idle link. All of a node's groups share a link, and this is 24 groups' send windows.
+   * idle link. Entries and snapshots are held back long before that.
    */
   static final int MAX_QUEUED_BYTES = 48 << 20;
 
@@ -121,6 +121,10 @@ final class PeerLink {
       loop.execute(() -> enqueue(frame));
     }
     return true;
+  }
+
+  long queuedBytes() {
+    return queuedBytes.get();
   }
 
   /** Ends the wait after a failed dial, because the peer has just connected to this node. */

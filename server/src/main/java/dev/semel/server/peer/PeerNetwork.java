@@ -121,6 +121,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public long queuedBytes(int node) {
+    Peer peer = peers.get(node);
+    PeerLink link = peer == null ? null : peer.links().get(GROUPS_CHANNEL);
+    return link == null ? 0 : link.queuedBytes();
+  }
+
+  @Override
   public long retransmissions(int node) {
     Peer peer = peers.get(node);
     PeerLink link = peer == null ? null : peer.links().get(HEARTBEAT_CHANNEL);

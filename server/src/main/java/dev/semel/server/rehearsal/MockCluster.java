@@ -78,7 +78,7 @@ final class MockCluster implements AutoCloseable {
     }
   }
 
-  private void start(int id) throws IOException {
+  void start(int id) throws IOException {
     Path data = config.resolveSibling("node-" + id);
     NodeOptions options = new NodeOptions(config, file, id, data, null, false);
     nodes.put(id, Node.start(options, new MockPorts(id), Jit.NONE));

@@ -105,6 +105,8 @@ public final class Rehearsal implements Jit {
         stop.join();
         cluster.kill(3);
         clients.order(150);
+        cluster.start(3);
+        clients.order(200);
         return clients.awaitAnswers();
       }
     } finally {

@@ -41,7 +41,7 @@ class RehearsalTest {
               folder.resolve("own"),
               Duration.ofMinutes(5));
 
-      assertThat(orders).isEqualTo(1_400);
+      assertThat(orders).isEqualTo(1_600);
       assertThat(real.accept()).isNull();
       assertThat(folder.resolve("own")).doesNotExist();
       await()

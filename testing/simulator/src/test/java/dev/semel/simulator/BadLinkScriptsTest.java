@@ -151,6 +151,28 @@ class BadLinkScriptsTest {
   }
 
   @Test
+  void allGroupsTogetherQueueAboutOneWindowForANodeThatReadsSlowly() {
+    int groups = 16;
+    int windowBytes = 100_000;
+    ReplicaSettings replica = new ReplicaSettings(SECOND, windowBytes, SECOND);
+    ScriptedCluster semel =
+        new ScriptedCluster(3, groups, settings(1 << 26, 1 << 20, 1 << 30).with(replica));
+    Machine away = semel.cluster.machine(1);
+    away.kill();
+    IntStream.range(0, 15 * groups).forEach(record -> semel.store(record % groups, 10_000));
+    semel.cluster.network().limitRateInto(away.node(), 500_000);
+    away.start();
+
+    long mostBytes = 0;
+    for (int step = 0; step < 400; step++) {
+      semel.run(20 * MILLI);
+      mostBytes = Math.max(mostBytes, semel.cluster.network().queuedBytes(2, away.node()));
+    }
+    assertThat(mostBytes).isBetween((long) windowBytes, 3L * windowBytes);
+    assertThat(IntStream.range(0, groups)).allMatch(group -> semel.isWhole(group, 3));
+  }
+
+  @Test
   void aBackupThatLacksAFewLargeEntriesDoesNotCallItselfHealthy() {
     ScriptedCluster semel = new ScriptedCluster(3, 1, settings(1 << 26, 1 << 20, 1 << 30));
     Machine away = semel.cluster.machine(semel.primary(0).node() % 3 + 1);

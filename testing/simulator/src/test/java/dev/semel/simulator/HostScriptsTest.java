@@ -22,7 +22,9 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,6 +133,31 @@ class HostScriptsTest {
     // A snapshot takes a second. Grace periods and snapshots begun too soon take a few more.
     assertThat(stuck).isBetween(8L, 12L);
     assertThat(semel.world.now() - startNanos).isLessThan((stuck + 5) * SECOND);
+  }
+
+  @Test
+  void aSilentPrimarysSuccessorAloneAppliesTheLogBeforeTheViewChanges() {
+    ScriptedCluster semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS);
+    semel.run(10 * SECOND);
+    semel.count(0);
+    semel.count(0);
+    Machine primary = semel.primary(0);
+    List<Machine> backups =
+        semel.cluster.machines().stream().filter(it -> !it.equals(primary)).toList();
+    primary.process().pause(10 * SECOND);
+    Map<Machine, Long> reads = new HashMap<>();
+    backups.forEach(it -> reads.put(it, it.process().reads()));
+    semel.run(200 * MILLI);
+    reads.replaceAll((backup, before) -> backup.process().reads() - before);
+    semel.run(SECOND);
+
+    Machine successor =
+        backups.stream()
+            .filter(it -> ScriptedCluster.status(it, 0).orElseThrow().report() != null)
+            .findAny()
+            .orElseThrow();
+    long bySuccessor = reads.remove(successor);
+    assertThat(reads.values()).allMatch(byOther -> byOther < bySuccessor);
   }
 
   @Test

@@ -218,7 +218,7 @@ final class BackupProgress {
     int gainBytes = Math.max(CATCH_UP_BYTES, awaited ? state.settings.messageBytes() : 0);
     long leftBytes = gainBytes + CATCH_UP_SPEED * log.bytesAfter(Math.max(flushedOp, log.baseOp()));
     flushedOp = log.lastOp();
-    while (hasUnsent() && leftBytes > 0 && bytesInFlight() < state.settings.windowBytes()) {
+    while (hasUnsent() && leftBytes > 0 && hasRoomInWindow()) {
       int mostBytes = (int) Math.min(leftBytes, state.settings.messageBytes());
       List<Entry> entries = log.batch(sentOp, log.lastOp(), mostBytes);
       leftBytes -= log.bytesThrough(sentOp + entries.size()) - log.bytesThrough(sentOp);
@@ -228,6 +228,15 @@ final class BackupProgress {
     if (round > sentRound) {
       send(outOfReach ? log.lastOp() : sentOp, List.of(), round);
     }
+  }
+
+  /**
+   * All groups together may queue only one window for a node. The log holds their entries anyway,
+   * and a copy of each group's window would stall the loop that has to find the memory for it.
+   */
+  private boolean hasRoomInWindow() {
+    return Math.max(bytesInFlight(), state.host.queuedBytesFor(backup))
+        < state.settings.windowBytes();
   }
 
   private long bytesInFlight() {

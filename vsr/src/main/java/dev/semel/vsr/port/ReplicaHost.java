@@ -67,6 +67,11 @@ public interface ReplicaHost {
    */
   long nanosSincePulse(Member member);
 
+  /** The bytes that all of this node's groups have sent to the member, and that are still here. */
+  default long queuedBytesFor(Member member) {
+    return 0;
+  }
+
   void send(Member to, Message message);
 
   /**

@@ -74,6 +74,11 @@ public final class FaultInjector implements Ports {
   public Network network(Network real) {
     return new Network() {
       @Override
+      public long queuedBytes(int node) {
+        return real.queuedBytes(node);
+      }
+
+      @Override
       public long retransmissions(int node) {
         return real.retransmissions(node);
       }

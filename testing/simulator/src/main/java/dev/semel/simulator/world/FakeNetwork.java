@@ -60,6 +60,7 @@ public final class FakeNetwork {
   private final List<Route> severed = new ArrayList<>();
   private final List<Route> shields = new ArrayList<>();
   private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
+  private final Map<Connection, Long> queuedBytes = new HashMap<>();
 
   private final Map<Integer, SlowLink> slowLinks = new HashMap<>();
   private final Map<Integer, Long> distances = new HashMap<>();
@@ -110,6 +111,11 @@ public final class FakeNetwork {
   /** A frame that holds up those behind it stands for a packet that was lost and sent again. */
   public long delayedHeartbeats(int from, int to) {
     return delays.getOrDefault(new Connection(from, to, Network.HEARTBEAT_CHANNEL), 0L);
+  }
+
+  /** The bytes on the groups' channel that wait for a slow link. */
+  public long queuedBytes(int from, int to) {
+    return queuedBytes.getOrDefault(new Connection(from, to, Network.GROUPS_CHANNEL), 0L);
   }
 
   /** From now on a node's larger frames are lost, as behind a wrong MTU. */
@@ -164,6 +170,11 @@ public final class FakeNetwork {
       link.busyUntilNanos =
           Math.max(link.busyUntilNanos, now) + frame.length * World.SECOND / link.bytesPerSecond;
       delayNanos += link.busyUntilNanos - now;
+      Connection connection = new Connection(from, to, channel);
+      queuedBytes.merge(connection, (long) frame.length, Long::sum);
+      world.after(
+          link.busyUntilNanos - now,
+          () -> queuedBytes.merge(connection, (long) -frame.length, Long::sum));
     }
     for (Hazard hazard : isShielded(from, to, channel) ? List.<Hazard>of() : hazards) {
       if (!hazard.route().includes(from, to, channel) || !world.prng().chance(hazard.chance())) {
