@@ -267,10 +267,12 @@ class HostScriptsTest {
     for (int stored = 0; stored < 3 * SNAPSHOT_BYTES_PER_SECOND; stored += RECORD_BYTES) {
       semel.store(0, RECORD_BYTES);
     }
+    semel.run(3 * SECOND); // Only what a checkpoint has stored travels at a snapshot's pace.
     Machine leaver = semel.cluster.machine(semel.cluster.assignment().groups().get(0).getLast());
     leaver.wipe();
     leaver.start();
     semel.run(SECOND);
+    assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isZero();
     semel.assign(
         List.of(
             semel.cluster.machines().stream()
