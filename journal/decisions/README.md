@@ -165,6 +165,7 @@
 
 | Page | Status |
 |---|---|
+| [A majority that needs a snapshot](replication/a-majority-that-needs-a-snapshot.md) | in force |
 | [A window of snapshot chunks](replication/snapshot-window.md) | in force |
 | [Catching up](replication/catching-up.md) | in force |
 | [Chaining entries by hash](replication/hash-chain.md) | in force |
@@ -173,6 +174,7 @@
 | [Noticing a dead primary without election storms](replication/failure-detection.md) | in force |
 | [Old, damaged and empty disks](replication/old-and-empty-disks.md) | in force |
 | [One copy of an entry](replication/one-copy-of-an-entry.md) | in force |
+| [One window of entries for a node, and none for each group](replication/one-window-for-a-node.md) | in force |
 | [Sleeping groups](replication/sleeping-groups.md) | in force |
 | [Copies, and holders that boot late](replication/copies-and-late-holders.md) | partly replaced |
 | [Moved folders, and what a copy proves](replication/moved-folders.md) | partly replaced |

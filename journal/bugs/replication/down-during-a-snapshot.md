@@ -11,7 +11,8 @@ the snapshot.
 
 **Fix.** Only in part. A snapshot is needed less often, since [a new primary has kept the log](new-primary-kept-no-log.md). Such a member [gets
 that log 16 times as fast](awaited-backup-catches-up-slowly.md), and a snapshot [no longer starts again](large-group-never-catches-up.md)
-because of writes or [a slow link](snapshot-over-a-slow-link.md). None of that has been timed at peak load.
+because of writes or [a slow link](snapshot-over-a-slow-link.md). [Twenty such snapshots](../../decisions/replication/a-majority-that-needs-a-snapshot.md) now travel at once.
+That page has the times at the peak, and a fourth design that is safe on paper.
 
 **Tried and failed.** Letting the member acknowledge entries after a gap was worked through on paper, and not built. Its acknowledgement of one entry
 would no longer cover the earlier ones, and a view change could choose a log whose beginning no running member holds. That changes the log's format

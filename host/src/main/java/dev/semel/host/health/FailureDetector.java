@@ -353,7 +353,8 @@ public final class FailureDetector {
   public long firstTimeoutNanos() {
     long first = Long.MAX_VALUE;
     for (Peer peer : peers.values()) {
-      first = isUp(peer) ? Math.min(first, Math.min(peer.overdueNanos, peer.silentAfterNanos)) : first;
+      first =
+          isUp(peer) ? Math.min(first, Math.min(peer.overdueNanos, peer.silentAfterNanos)) : first;
     }
     return first;
   }

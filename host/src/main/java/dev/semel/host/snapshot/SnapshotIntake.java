@@ -19,8 +19,8 @@ final class SnapshotIntake {
   private static final int SLOTS = 4;
 
   /**
-   * One transfer mostly waits, for a sync, a turn of its loop or a round trip. It takes this many to
-   * fill a machine, which has nothing better to do while its groups are down.
+   * One transfer mostly waits, for a sync, a turn of its loop or a round trip. It takes this many
+   * to fill a machine, which has nothing better to do while its groups are down.
    */
   private static final int URGENT_SLOTS = 20;
 

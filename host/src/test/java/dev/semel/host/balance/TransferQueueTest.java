@@ -82,7 +82,12 @@ class TransferQueueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SLOW_DISK, 1500, 1, 3", "SLOW_DISK, 1500, 4, 10", "SLOW_DISK, 10, 1, 12", "STARVED, 1500, 1, 12"})
+  @CsvSource({
+    "SLOW_DISK, 1500, 1, 3",
+    "SLOW_DISK, 1500, 4, 10",
+    "SLOW_DISK, 10, 1, 12",
+    "STARVED, 1500, 1, 12"
+  })
   void busyGroupsReachOneNodeSlowlyUnlessTheirOwnIsStarved(
       ClusterHealth.Exit exit, long offered, int targets, int made) {
     plan =

@@ -22,10 +22,9 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -135,29 +134,35 @@ class HostScriptsTest {
     assertThat(semel.world.now() - startNanos).isLessThan((stuck + 5) * SECOND);
   }
 
+  /** Each node's readers also measure its free space, at most once in so short a time. */
   @Test
-  void aSilentPrimarysSuccessorAloneAppliesTheLogBeforeTheViewChanges() {
-    ScriptedCluster semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS);
-    semel.run(10 * SECOND);
-    semel.count(0);
-    semel.count(0);
-    Machine primary = semel.primary(0);
-    List<Machine> backups =
-        semel.cluster.machines().stream().filter(it -> !it.equals(primary)).toList();
-    primary.process().pause(10 * SECOND);
-    Map<Machine, Long> reads = new HashMap<>();
-    backups.forEach(it -> reads.put(it, it.process().reads()));
-    semel.run(200 * MILLI);
-    reads.replaceAll((backup, before) -> backup.process().reads() - before);
-    semel.run(SECOND);
+  void oneBackupOfEachGroupAppliesTheLogWhileItsPrimarysHeartbeatIsOverdue() {
+    int groups = 40;
+    HostSettings noCheckpoints =
+        new HostSettings(
+            SETTINGS.replica(),
+            SETTINGS.logSizes(),
+            SETTINGS.silenceNanos(),
+            3_600 * SECOND,
+            1 << 30,
+            SPARE_BYTES,
+            SETTINGS.reserveBytes(),
+            SETTINGS.snapshotChunkBytes(),
+            SNAPSHOT_BYTES_PER_SECOND,
+            Engine.FEATURE_LEVEL);
+    ScriptedCluster semel = new ScriptedCluster(5, groups, noCheckpoints);
+    semel.run(6 * SECOND);
+    Machine silent = semel.primary(0);
+    long led = IntStream.range(0, groups).filter(it -> semel.primary(it).equals(silent)).count();
+    LongSupplier reads =
+        () -> semel.cluster.machines().stream().mapToLong(it -> it.process().reads()).sum();
 
-    Machine successor =
-        backups.stream()
-            .filter(it -> ScriptedCluster.status(it, 0).orElseThrow().report() != null)
-            .findAny()
-            .orElseThrow();
-    long bySuccessor = reads.remove(successor);
-    assertThat(reads.values()).allMatch(byOther -> byOther < bySuccessor);
+    long before = reads.getAsLong();
+    silent.process().pause(SECOND);
+    semel.run(190 * MILLI);
+
+    assertThat(led).isGreaterThan(4);
+    assertThat(reads.getAsLong() - before).isBetween(led, led + 4);
   }
 
   @Test

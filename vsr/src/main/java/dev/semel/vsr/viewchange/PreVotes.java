@@ -75,7 +75,8 @@ public final class PreVotes {
       // lead, so it just names the next view.
       return state.view() + 1;
     }
-    return fittestOfNext(state.members().size(), !state.looksAtLeast(Health.SLOW_DISK, state.primary()));
+    return fittestOfNext(
+        state.members().size(), !state.looksAtLeast(Health.SLOW_DISK, state.primary()));
   }
 
   private long fittestOfNext(int views, boolean firstTry) {

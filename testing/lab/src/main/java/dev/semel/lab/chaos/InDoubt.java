@@ -125,7 +125,8 @@ final class InDoubt implements Scenario {
         ScenarioContext.millisSince(killedNanos),
         UNSENT_MILLIS,
         "ms");
-    context.await("their handlers have run, and their follow-ons are sent", this::haveFollowOnsLeft);
+    context.await(
+        "their handlers have run, and their follow-ons are sent", this::haveFollowOnsLeft);
     context.claims.timed(
         "their handlers have run, and their follow-ons are sent",
         ScenarioContext.millisSince(killedNanos),
