@@ -128,6 +128,7 @@
 | [No queue while most requests are refused](load/no-queue-when-swamped.md) | replaced |
 | [Refusing work that a loop has no time for](load/overload.md) | replaced |
 | [Admission by debt](load/admission-by-debt.md) | rejected |
+| [Turns timed by commits, one frame a turn, and two prompt backups](load/turns-timed-by-commits.md) | rejected |
 
 ## Network
 

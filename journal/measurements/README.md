@@ -68,6 +68,7 @@
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
+| [What the loops do outside handlers](speed/what-a-turn-costs.md) | latest |
 | [What the nine rules cost](speed/the-price-of-level-12.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |

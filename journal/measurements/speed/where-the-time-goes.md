@@ -43,6 +43,8 @@ The worst seconds have more slow syncs, withheld time and collecting, but even t
 
 ### Half of the loops' work is not for any order
 
+With the longer turns that came later, [it is a sixth](what-a-turn-costs.md).
+
 | Orders a second | Loops' cores | Median / p99, ms | All the nodes' µs an order |
 |---|---|---|---|
 | 45,000 | 10.8 | 13.1 / 20.6 | 322 |
