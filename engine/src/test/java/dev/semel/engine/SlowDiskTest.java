@@ -132,6 +132,45 @@ class SlowDiskTest {
     assertThat(fetched()).isEqualTo(7);
   }
 
+  @Test
+  void queriesThatOutrunTheDiskAreRefusedAndDelayNoCommand() {
+    group.limits = Limits.DEFAULT;
+    group.newView();
+    group.heldLaneReads = new ArrayList<>();
+    var ofTheSameRows = group.submit(app.query((records, _) -> sum(records)));
+    List<CompletableFuture<GroupReply>> flood = new ArrayList<>();
+    for (int order = 0; order < 10_000; order++) {
+      String name = "order " + order;
+      flood.add(
+          group.submit(app.query((records, _) -> records.get(name, Integer.class).orElse(0))));
+      group.run(Duration.ofMillis(order % 100 == 0 ? 5 : 0));
+    }
+    var command = group.submit(app.command(this::sum));
+    group.run(Duration.ofMillis(100));
+
+    assertThat(command).isDone();
+    assertThat(answer(command)).isEqualTo("321");
+    assertThat(flood.stream().filter(it -> !it.isDone()).count()).isBetween(500L, 512L);
+    assertThat(flood.getLast().resultNow())
+        .hasFieldOrPropertyWithValue("problem", GroupReply.Problem.OVERLOADED);
+
+    List<Runnable> held = group.heldLaneReads;
+    group.heldLaneReads = null;
+    group.ask(
+        app.command(
+            tx -> {
+              tx.put("a", 2);
+              return 0;
+            }));
+    held.forEach(Runnable::run);
+    group.run(Duration.ofMillis(100));
+    assertThat(flood).allMatch(CompletableFuture::isDone);
+    assertThat(answer(ofTheSameRows)).isEqualTo("321");
+    assertThat(answer(group.submit(app.query((records, _) -> sum(records)))))
+        .as("the late read of a is dropped")
+        .isEqualTo("322");
+  }
+
   private int sum(Records records) {
     int a = records.get("a", Integer.class).orElse(0);
     hasReadA = true;

@@ -12,6 +12,7 @@ import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReadLane;
 import dev.semel.primary.port.Sender;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.DestinationReport;
@@ -86,6 +87,9 @@ final class TestGroup {
 
   /** If not null, background tasks wait here until the test runs them. */
   List<Runnable> heldReads;
+
+  /** The same for those of a lane. */
+  List<Runnable> heldLaneReads;
 
   boolean inContact = true;
   boolean shortOfRoom;
@@ -510,12 +514,23 @@ final class TestGroup {
 
     @Override
     public <T> void background(Supplier<T> task, Consumer<T> then) {
-      (heldReads == null ? tasks : heldReads)
-          .add(
-              () -> {
-                T result = task.get();
-                tasks.add(() -> then.accept(result));
-              });
+      (heldReads == null ? tasks : heldReads).add(readOf(task, then));
+    }
+
+    @Override
+    public <T> void background(ReadLane lane, Supplier<T> task, Consumer<T> then) {
+      if (heldLaneReads == null) {
+        background(task, then);
+      } else {
+        heldLaneReads.add(readOf(task, then));
+      }
+    }
+
+    private <T> Runnable readOf(Supplier<T> task, Consumer<T> then) {
+      return () -> {
+        T result = task.get();
+        tasks.add(() -> then.accept(result));
+      };
     }
 
     @Override

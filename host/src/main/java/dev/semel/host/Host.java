@@ -19,6 +19,7 @@ import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.SealNote;
 import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.runtime.Lifecycle;
+import dev.semel.host.runtime.StoreReaders;
 import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.Hearing;
@@ -120,7 +121,7 @@ public final class Host implements AutoCloseable {
             log.shared(),
             frames,
             writers,
-            reads,
+            new StoreReaders(reads),
             engine,
             archiver,
             lifecycle,

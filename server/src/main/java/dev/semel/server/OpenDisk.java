@@ -24,13 +24,18 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import dev.semel.primary.port.ReadLane;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The open files of one disk identity, and the threads that wait for them. */
 final class OpenDisk implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenDisk.class);
-  private static final int READERS = 8;
+
+  /** Eight are left when every {@link ReadLane} is full. */
+  private static final int READERS = 8 + Stream.of(ReadLane.values()).mapToInt(it -> it.threads).sum();
+
   private static final int WRITERS = 2;
   private static final int HIGH_PRIORITY = 4;
   private static final int COPIERS = 4;

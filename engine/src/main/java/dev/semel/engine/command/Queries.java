@@ -81,7 +81,7 @@ final class Queries {
 
     @Override
     public void onNeedsRow(RowRef row, List<RowRef> keep) {
-      pending.whenLoaded(row, keep, this, then);
+      pending.whenLoadedForQuery(row, keep, this, then);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.semel.host.loop;
 
 import dev.semel.host.relay.GroupRelay;
 import dev.semel.host.relay.OpenClaims;
+import dev.semel.host.runtime.StoreReaders;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.port.AgreedTime;
@@ -9,6 +10,7 @@ import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Confirmations;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReadLane;
 import dev.semel.primary.port.Sender;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -31,7 +33,7 @@ record EnginePorts(
     Supplier<Confirmations> viewConfirmations,
     KnownCluster cluster,
     Supplier<Members> members,
-    Executor readers,
+    StoreReaders readers,
     GroupExecutor executor,
     Sender sender,
     OpenClaims claims,
@@ -98,7 +100,16 @@ record EnginePorts(
 
   @Override
   public <T> void background(Supplier<T> task, Consumer<T> then) {
-    readers.execute(
+    runOn(readers.tasks(), task, then);
+  }
+
+  @Override
+  public <T> void background(ReadLane lane, Supplier<T> task, Consumer<T> then) {
+    runOn(readers.of(lane), task, then);
+  }
+
+  private <T> void runOn(Executor threads, Supplier<T> task, Consumer<T> then) {
+    threads.execute(
         () -> {
           T result = task.get();
           executor.execute(() -> then.accept(result));

@@ -66,6 +66,11 @@ public interface PrimaryPorts {
   /** Runs {@code task} where it may wait for a disk, and later {@code then} on the loop. */
   <T> void background(Supplier<T> task, Consumer<T> then);
 
+  /** The same, once the lane has a thread free. */
+  default <T> void background(ReadLane lane, Supplier<T> task, Consumer<T> then) {
+    background(task, then);
+  }
+
   /** From any thread: runs a task later, on the loop. */
   default void execute(Runnable task) {
     background(() -> task, Runnable::run);

@@ -257,6 +257,12 @@ public final class PendingState {
     fetcher.await(ref, keep, again, client);
   }
 
+  /** The same for a query, whose reads delay no other work. It is refused if too many wait. */
+  public void whenLoadedForQuery(
+      RowRef ref, List<RowRef> keep, Runnable again, Consumer<GroupReply> client) {
+    fetcher.awaitForQuery(ref, keep, again, client);
+  }
+
   /**
    * Stands for an event other than a read. Work waits for it {@linkplain #whenLoaded as for a row},
    * but keeps no rows in memory meanwhile.

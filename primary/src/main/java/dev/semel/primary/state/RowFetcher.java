@@ -2,6 +2,7 @@ package dev.semel.primary.state;
 
 import dev.semel.base.Invariant;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReadLane;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.request.GroupReply;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads rows from the disk into the index, in batches, and runs the work that waited for them. It
  * reads only while the index has room.
+ *
+ * <p>Queries can ask for more old rows than any disk gives. So the rows that only they want have a
+ * queue and threads of their own, and a row that other work comes to want is read for that anew.
  */
 final class RowFetcher {
   private static final int BATCHES_IN_FLIGHT = 4;
@@ -43,12 +47,26 @@ final class RowFetcher {
   /** Beyond this many, a row is read only once some work waits for it. */
   private static final int MOST_ROWS_AHEAD = 16_384;
 
+  /**
+   * A cold row takes a millisecond or more, and a query waits for its whole batch. Only a longer
+   * queue makes larger ones.
+   */
+  private static final int ROWS_PER_QUERY_BATCH = 8;
+
+  /** A sixteenth of the requests that may wait in a group, so commands always find a place. */
+  private static final int MOST_WAITING_QUERIES = 512;
+
   /** Starts the key of a signal, and of no row. */
   private static final byte SIGNAL = -1;
 
   private static final GroupReply NO_ROOM =
       new GroupReply.Failure(
           Problem.OVERLOADED, "the primary has no memory for the records that this request uses");
+
+  private static final GroupReply DISK_IS_BEHIND =
+      new GroupReply.Failure(
+          Problem.OVERLOADED,
+          "queries ask for old records faster than this node's disk reads them");
 
   /** Finds a row that the index lacks. It may wait for a disk. */
   interface Source {
@@ -57,7 +75,11 @@ final class RowFetcher {
 
   /** Work that starts afresh once its row is loaded. Only a client's can be given up. */
   private record Wait(
-      Runnable again, List<RowRef> kept, RowIndex.Pin pin, @Nullable Consumer<GroupReply> client) {}
+      Runnable again,
+      List<RowRef> kept,
+      RowIndex.Pin pin,
+      @Nullable Consumer<GroupReply> client,
+      boolean isQuery) {}
 
   /** A row on its way from the disk, which nothing writes until the fetch has ended. */
   private static final class Fetch {
@@ -65,6 +87,9 @@ final class RowFetcher {
     final List<Wait> waits = new ArrayList<>(2);
     boolean started;
     boolean ended;
+
+    /** Whether no other work has waited for it, so that the other queues pass it over. */
+    boolean isForQueries;
 
     Fetch(RowRef wanted) {
       ref = new RowRef(wanted.key, wanted.hash);
@@ -87,10 +112,14 @@ final class RowFetcher {
   private final ArrayDeque<Fetch> awaited = new ArrayDeque<>();
   private final ArrayDeque<Fetch> ahead = new ArrayDeque<>();
 
+  private final ArrayDeque<Fetch> queried = new ArrayDeque<>();
+
   /** The work whose row has come. */
   private final ArrayDeque<Wait> ready = new ArrayDeque<>();
 
   private int batches;
+  private int queryBatches;
+  private int waitingQueries;
   private long signals;
   private int waitingClients;
   private boolean resuming;
@@ -152,13 +181,9 @@ final class RowFetcher {
   }
 
   void await(RowRef ref, List<RowRef> keep, Runnable again, @Nullable Consumer<GroupReply> client) {
-    Fetch fetch = fetchOf(ref);
-    boolean isSignal = ref.key[0] == SIGNAL;
-    // What the caller is loading comes soon, while any other signal may take long.
-    List<RowRef> kept = isSignal && !fetch.started ? List.of() : keep;
-    fetch.waits.add(new Wait(again, kept, index.pin(kept), client));
-    waitingClients += client == null ? 0 : 1;
-    if (isSignal) {
+    Fetch fetch = addWait(ref, keep, again, client, false);
+    fetch.isForQueries = false;
+    if (isSignal(ref)) {
       return;
     } else if (resuming) {
       // Work that has begun goes first, so that few runs hold rows at once.
@@ -169,6 +194,59 @@ final class RowFetcher {
     if (batches == 0 || Math.max(awaited.size(), ahead.size()) >= ROWS_WORTH_A_BATCH) {
       startBatches();
     }
+  }
+
+  /** Its run has queued all the rows that it lacks, which move to the queries' queue. */
+  void awaitForQuery(RowRef ref, List<RowRef> keep, Runnable again, Consumer<GroupReply> client) {
+    List<Fetch> own =
+        Stream.concat(Stream.of(ref), keep.stream())
+            .filter(row -> !isSignal(row))
+            .map(row -> row.equals(ref) ? fetchOf(row) : fetching.get(row))
+            .filter(it -> it != null && !it.started && !it.isForQueries && it.waits.isEmpty())
+            .distinct()
+            .toList();
+    if (waitingQueries >= MOST_WAITING_QUERIES && !own.isEmpty() && !resuming) {
+      own.forEach(it -> onLoaded(it.ref));
+      counters.count(Event.OVERLOAD_REFUSAL);
+      client.accept(DISK_IS_BEHIND);
+      return;
+    }
+    addWait(ref, keep, again, client, true);
+    for (Fetch fetch : own) {
+      fetch.isForQueries = true;
+      if (resuming) {
+        queried.addFirst(fetch);
+      } else {
+        queried.addLast(fetch);
+      }
+    }
+    if (!resuming && (queryBatches == 0 || queried.size() >= ROWS_PER_QUERY_BATCH)) {
+      startBatches();
+    }
+  }
+
+  private Fetch addWait(
+      RowRef ref,
+      List<RowRef> keep,
+      Runnable again,
+      @Nullable Consumer<GroupReply> client,
+      boolean isQuery) {
+    Fetch fetch = fetchOf(ref);
+    // What the caller is loading comes soon, while any other signal may take long.
+    List<RowRef> kept = isSignal(ref) && !fetch.started ? List.of() : keep;
+    Wait wait = new Wait(again, kept, index.pin(kept), client, isQuery);
+    fetch.waits.add(wait);
+    count(wait, 1);
+    return fetch;
+  }
+
+  private void count(Wait wait, int change) {
+    waitingClients += wait.client == null ? 0 : change;
+    waitingQueries += wait.isQuery ? change : 0;
+  }
+
+  private static boolean isSignal(RowRef ref) {
+    return ref.key[0] == SIGNAL;
   }
 
   /** Those that came by {@link #expect}, among the rows that waiting work keeps. */
@@ -194,7 +272,7 @@ final class RowFetcher {
         () -> {
           do {
             Wait wait = ready.remove();
-            waitingClients -= wait.client == null ? 0 : 1;
+            count(wait, -1);
             turn.run(() -> runAgain(wait), wait.pin::release);
           } while (!ready.isEmpty() && !log.isStopped() && hasTime.getAsBoolean());
         },
@@ -227,7 +305,10 @@ final class RowFetcher {
 
   /** Whether rows are awaited, and none can be read until waiting work lets go of its own. */
   boolean isBlocked() {
-    return batches == 0 && ready.isEmpty() && !awaited.isEmpty() && !index.hasRoomForStored();
+    return batches + queryBatches == 0
+        && ready.isEmpty()
+        && awaited.size() + queried.size() > 0
+        && !index.hasRoomForStored();
   }
 
   /**
@@ -253,7 +334,32 @@ final class RowFetcher {
   }
 
   void startBatches() {
-    while (batches < BATCHES_IN_FLIGHT && !log.isStopped() && index.hasRoomForStored()) {
+    startUsualBatches();
+    while (queryBatches < BATCHES_IN_FLIGHT && !queried.isEmpty() && mayRead()) {
+      List<Fetch> batch = new ArrayList<>();
+      int most =
+          Math.clamp(queried.size() / BATCHES_IN_FLIGHT, ROWS_PER_QUERY_BATCH, ROWS_PER_BATCH);
+      while (!queried.isEmpty() && batch.size() < most) {
+        Fetch fetch = queried.remove();
+        if (fetch.isForQueries && !fetch.ended) {
+          batch.add(fetch);
+        }
+      }
+      if (!batch.isEmpty()) {
+        queryBatches++;
+        Source rows = source.get();
+        ports.background(
+            ReadLane.QUERIES, () -> read(batch, rows), found -> onFetched(batch, found, true));
+      }
+    }
+  }
+
+  private boolean mayRead() {
+    return !log.isStopped() && index.hasRoomForStored();
+  }
+
+  private void startUsualBatches() {
+    while (batches < BATCHES_IN_FLIGHT && mayRead()) {
       List<Fetch> batch = new ArrayList<>();
       take(awaited, batch);
       take(ahead, batch);
@@ -262,7 +368,7 @@ final class RowFetcher {
       }
       batches++;
       Source rows = source.get();
-      ports.background(() -> read(batch, rows), found -> onFetched(batch, found));
+      ports.background(() -> read(batch, rows), found -> onFetched(batch, found, false));
     }
   }
 
@@ -283,7 +389,7 @@ final class RowFetcher {
   private static void take(ArrayDeque<Fetch> queue, List<Fetch> batch) {
     while (!queue.isEmpty() && batch.size() < ROWS_PER_BATCH) {
       Fetch fetch = queue.remove();
-      if (!fetch.started && !fetch.ended) {
+      if (!fetch.started && !fetch.ended && !fetch.isForQueries) {
         fetch.started = true;
         batch.add(fetch);
       }
@@ -303,11 +409,12 @@ final class RowFetcher {
     return found;
   }
 
-  private void onFetched(List<Fetch> batch, List<@Nullable Row> rows) {
+  private void onFetched(List<Fetch> batch, List<@Nullable Row> rows, boolean forQueries) {
     if (log.isStopped()) {
       return;
     }
-    batches--;
+    batches -= forQueries ? 0 : 1;
+    queryBatches -= forQueries ? 1 : 0;
     long bytes = 0;
     for (int i = 0; i < rows.size(); i++) {
       Fetch fetch = batch.get(i);
@@ -320,8 +427,12 @@ final class RowFetcher {
     }
     inTransit.release(bytes);
     for (Fetch unread : batch.subList(rows.size(), batch.size()).reversed()) {
-      unread.started = false;
-      (unread.waits.isEmpty() ? ahead : awaited).addFirst(unread);
+      if (forQueries) {
+        queried.addFirst(unread);
+      } else {
+        unread.started = false;
+        (unread.waits.isEmpty() ? ahead : awaited).addFirst(unread);
+      }
     }
     if (ready.isEmpty()) {
       startBatches();
@@ -333,7 +444,7 @@ final class RowFetcher {
   private void giveUp(Wait wait, GroupReply refusal) {
     wait.pin.release();
     if (wait.client != null) {
-      waitingClients--;
+      count(wait, -1);
       wait.client.accept(refusal);
     }
   }
