@@ -23,6 +23,9 @@ public final class Timeline {
     public long calls;
     public final Histogram waitMicros = new Histogram(2);
 
+    /** The waits of new orders alone, which need no old data. */
+    public final Histogram orderWaitMicros = new Histogram(2);
+
     void add(Second other) {
       offered += other.offered;
       requests += other.requests;
@@ -32,6 +35,7 @@ public final class Timeline {
       settled += other.settled;
       calls += other.calls;
       waitMicros.add(other.waitMicros);
+      orderWaitMicros.add(other.orderWaitMicros);
     }
   }
 
@@ -98,7 +102,10 @@ public final class Timeline {
     long wait = Math.max(0, ended.micros() - ended.scheduledMicros());
     Second second = at(ended.scheduledMicros());
     second.requests++;
-    second.offered += kind == Kind.PLACE ? 1 : 0;
+    if (kind == Kind.PLACE) {
+      second.offered++;
+      second.orderWaitMicros.recordValue(wait);
+    }
     if (ended.ending().unanswered()) {
       second.unanswered++;
       at(ended.micros()).givenUp++;

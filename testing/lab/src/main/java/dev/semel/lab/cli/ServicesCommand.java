@@ -42,6 +42,9 @@ final class ServicesCommand implements Callable<Integer> {
   @Option(names = "--third-party", description = Setup.THIRD_PARTY)
   private boolean thirdParty;
 
+  @Option(names = "--light", description = "Small JVMs, for a rehearsal on one machine.")
+  private boolean light;
+
   @Parameters(
       paramLabel = "OPTION",
       description = "After --, options of `larkfield service` for all five, such as --instant.")
@@ -50,7 +53,7 @@ final class ServicesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    try (ServiceProcesses services = new ServiceProcesses(folder, false, thirdParty)) {
+    try (ServiceProcesses services = new ServiceProcesses(folder, light, thirdParty)) {
       Runtime.getRuntime().addShutdownHook(new Thread(services::close));
       for (Service service : Service.values()) {
         String calls = host + ":" + (port + service.ordinal());

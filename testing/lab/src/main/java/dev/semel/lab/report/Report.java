@@ -22,6 +22,7 @@ public record Report(
     double settledOrdersPerS,
     double callsPerS,
     Waits waitMs,
+    Waits orderWaitMs,
     Waits sendLagMs,
     Dispatch dispatchMs,
     double refusedShare,
@@ -94,6 +95,7 @@ public record Report(
       double waitP50Ms,
       double waitP99Ms,
       double waitMaxMs,
+      double orderWaitP99Ms,
       @JsonUnwrapped Strain strain) {}
 
   /** What one second asked of all nodes and their host. A figure is null where none is measured. */

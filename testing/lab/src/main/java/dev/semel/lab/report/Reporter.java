@@ -70,6 +70,7 @@ public final class Reporter {
         round(measured.settled / duration),
         round(measured.calls / duration),
         percentiles(waits),
+        percentiles(measured.orderWaitMicros),
         percentiles(timeline.sendLagMicros()),
         new Report.Dispatch(millis(dispatch, 50), millis(dispatch, 99)),
         refusedShare,
@@ -129,6 +130,7 @@ public final class Reporter {
               millis(second.waitMicros, 50),
               millis(second.waitMicros, 99),
               millis(second.waitMicros, 100),
+              millis(second.orderWaitMicros, 99),
               gauges.strainIn(i)));
     }
     return seconds;

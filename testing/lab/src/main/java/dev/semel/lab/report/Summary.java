@@ -58,6 +58,7 @@ public final class Summary {
             "Orders/s   %,.0f offered, %,.0f settled, with %,.0f calls/s; %.3f%% refused",
             r.offeredOrdersPerS(), r.settledOrdersPerS(), r.callsPerS(), 100 * r.refusedShare()));
     lines.add("Wait       " + percentiles(r.waitMs()));
+    lines.add("Of orders  " + percentiles(r.orderWaitMs()));
     lines.add("Send lag   " + percentiles(r.sendLagMs()) + "; the load's own part of the wait");
     lines.add(text("Dispatch   p50 %.1f, p99 %.1f ms", r.dispatchMs().p50(), r.dispatchMs().p99()));
     if (r.nodeCpuUsPerOrder() > 0) {

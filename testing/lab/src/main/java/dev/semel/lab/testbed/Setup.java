@@ -57,6 +57,12 @@ public final class Setup {
       description = "The size of each capped disk (${DEFAULT-VALUE}).")
   public int diskGigabytes = 16;
 
+  @Option(
+      names = "--page-cache",
+      paramLabel = "MB",
+      description = "Only so much of each node's newest data stays in the page cache.")
+  public @Nullable Integer pageCacheMegabytes;
+
   @Option(names = "--tls", description = "TLS and tokens on every connection that is measured.")
   public boolean tls;
 

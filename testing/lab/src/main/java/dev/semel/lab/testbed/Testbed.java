@@ -54,6 +54,7 @@ public final class Testbed implements AutoCloseable {
   private final LocalCluster cluster;
   private final ServiceProcesses services;
   private final @Nullable CappedDisks disks;
+  private final SmallPageCache pageCache = new SmallPageCache();
   private final List<JavaProcess> others = new CopyOnWriteArrayList<>();
   private final Thread onExit = new Thread(this::shutDown);
   private volatile boolean keepFolder;
@@ -197,6 +198,9 @@ public final class Testbed implements AutoCloseable {
       if (disks != null && setup.diskCap != null) {
         disks.add(id, cluster.data(id), setup.diskGigabytes, setup.diskCap);
       }
+      if (setup.pageCacheMegabytes != null) {
+        pageCache.limit(cluster.data(id), setup.pageCacheMegabytes * 1_000_000L);
+      }
     }
     List<String> options = new ArrayList<>(List.of("--seed=" + workload.seed));
     options.addAll(setup.serviceOptions);
@@ -301,6 +305,7 @@ public final class Testbed implements AutoCloseable {
   private synchronized void shutDown() {
     others.forEach(JavaProcess::kill);
     services.close();
+    pageCache.close();
     try {
       try (disks;
           cluster) {
