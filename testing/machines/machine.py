@@ -90,6 +90,9 @@ class Machine:
         }
         return bool(sound) and len(sound) == statuses[0]["groupCount"]
 
+    def is_attached(self, role: str) -> bool:
+        return {state for node in self.statuses(role) for state in node["archive"]["groups"]} == {"ATTACHED"}
+
     def end_of_warm_up(self) -> float:
         run = until(lambda: (it := self.ask(f"http://{self.plan.loads()[0]}/v1/run"))["startMicros"] and it)
         return float(run["startMicros"] / 1e6 + run["warmUpSeconds"])

@@ -159,7 +159,7 @@ def play_load(me: Machine) -> None:
     if is_first:
         until(lambda: len(me.statuses("nodes")) == len(plan.hosts["nodes"]))
         me.semel("nodes", "init").wait()
-    until(lambda: me.is_whole("nodes"))
+    until(lambda: me.is_whole("nodes") and ("archives" not in plan.hosts or me.is_attached("nodes")))
     # A client starts with the cluster at most of its URLs, and follows its successor from any of them.
     urls = plan.urls("nodes") + plan.urls("standby")[1:]
     records = f"{me.host}:{plan.port('load')}"
@@ -265,7 +265,7 @@ def take_over(me: Machine, loss: float) -> None:
     note("calls are released")
     until(lambda: reach("RETRY"))
     note("clients have retried")
-    until(lambda: {state for node in me.statuses("standby") for state in node["archive"]["groups"]} == {"ATTACHED"})
+    until(lambda: me.is_attached("standby"))
     note("nothing is borrowed")
 
 

@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
+import dev.semel.primary.port.ReadLane;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.FolderFingerprint;
 import dev.semel.storage.DamagedDisk;
@@ -24,7 +25,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
-import dev.semel.primary.port.ReadLane;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,8 @@ final class OpenDisk implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenDisk.class);
 
   /** Eight are left when every {@link ReadLane} is full. */
-  private static final int READERS = 8 + Stream.of(ReadLane.values()).mapToInt(it -> it.threads).sum();
+  private static final int READERS =
+      8 + Stream.of(ReadLane.values()).mapToInt(it -> it.threads).sum();
 
   private static final int WRITERS = 2;
   private static final int HIGH_PRIORITY = 4;
