@@ -10,13 +10,14 @@ A finished order showed no time, call or answer. With 40 orders whose capture ha
 
 `Tracking` wraps the registry and each run's transaction. A `State` that listed itself would have needed no wrapper, but it would have missed a `purge`, a `delete` or a plain `put`, and left the key listed for good.
 
-A history's line is one record with a lifetime. Its name is the time, or the last line's plus one, which a second record keeps.
+A history's line is one record with a lifetime.
 
 | Name of a line | Verdict |
 |---|---|
-| The time alone | One write less, but runs in one millisecond collide, and a clock that goes back reorders lines |
+| The time alone | Runs in one millisecond collide, and a clock that goes back reorders lines |
 | A counter from 1 | After a shorter lifetime is deployed, the counter expires before old lines, and new lines overwrite them |
-| The later of the time and the counter | Chosen |
+| The later of the time and the last line's name, which a second record keeps | Right, and used at first. Each run read and wrote that record, and looked the new name up in the store. |
+| The op of the open entry, and a count | Chosen. The library writes `~h/+`, and the primary names it. No row can have that name, so it needs no look-up, and waiting chains and timers need not keep it. |
 
 `now()` holds a run back while clocks disagree, and a note must not. `roughNow()` was added for that. Its first version read the machine's clock in `app`, which the architecture's test refused.
 
@@ -41,15 +42,15 @@ Eight mistakes were planted in the libraries at once, such as naming a line by i
 
 ## Cost
 
-`testing/primary-cost/run`, 20 rounds on a busy machine. The jars were plain Larkfield with one line of `Tracking`. For the list, each order entered and left one state, and a patch had the harness deliver messages. A model ran it once.
+`testing/primary-cost/run '. plain' '. plain -Dtrack=history' '. plain -Dtrack=list'`, 15 rounds on a busy machine. For the list, each order enters one state and leaves it.
 
 | An order, on its primary | µs | Of plain | Allocated | Logged bytes | Reads of the store |
 |---|---|---|---|---|---|
-| Plain | 76 | 1 | 25.2 KB | 768 | 3.4 |
-| With a history | 94 | 1.29 | 33.4 KB | 950 | 9.2 |
-| With a listed state | 124 | 1.62 | 40.8 KB | 1,314 | 6.6 |
-
-Against an order's 210 µs on five nodes, that adds at least 9% and 23%. The backups' and the stores' share was not measured. If all the rest grew as the logged bytes do, the ratios would be 1.24 and 1.68, which overstates it, since requests and calls do not grow. So the history likely meets its target, and the list is open. Each new line's name is looked up in the store, which a write that needs no old value could skip.
+| Plain | 63 | 1 | 16.8 KB | 691 | 3.4 |
+| A history, with the second record | 93 | 1.45 | 21.9 KB | 876 | 9.3 |
+| A history, named by the log | 80 | 1.24 | 20.2 KB | 819 | 3.4 |
+| A list by messages, on an older engine whose plain order took 76 µs | 124 | 1.62 | 40.8 KB | 1,314 | 6.6 |
+| A list in the key's group | 83 | 1.31 | 20.4 KB | 736 | 5.7 |
 
 ## Reading
 

@@ -65,3 +65,9 @@ A model-written oracle listed every matching minute with Python's `zoneinfo`. It
 | cron-utils 9.2.1 | The same | It read `SUN` as 7, so it refused `SUN-MON` and misread `SUN-7`. None once Sunday is given as a number. | Chosen for Java |
 
 **A wrong guess** was that the smallest library would do, since matching wall times looks trivial. The cases that differed are in `cron-times.txt`, which both languages' tests read.
+
+## Nothing uses a library's run up
+
+A flow waited for good in two cases. An operator could discard the pending outcome that a sequence or a saga awaited. And a signal's timeout that emitted a taken `once` name was refused, which used its timer up; the library turned refusals into failures, but that one fails the run even if it is caught. Both were reproduced in `LibraryRunsTest`.
+
+Running the library's half of a discarded outcome was rejected, since a saga would then go on without its user's handler. One rule in the core replaces both languages' wrappers: a library's timer is stuck if it refuses, and its outcome cannot be discarded. The cure is to deploy a handler, or to purge the key.

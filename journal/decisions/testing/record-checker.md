@@ -14,4 +14,6 @@ The list of excused rules is deleted, with the code that read it.
 
 **That the move changed no rule.** On three records of 2221adad, two of them with four restores each, the old and the new code wrote equal verdicts, counts included. All three passed with nothing excused. Of the planted errors, 139 were caught in two records and none was missed; neither record had the events for one, `BR7/P14`. A run with `--lose` failed, as it must.
 
+**The marketplace has its own client and rules** (`--market`), for histories, lists and the order of events. A list is judged under load too: an order enters a state once, so equal reads of its state before and after a listing prove whether it must be there. All 15 planted errors are caught. One was missed at first, because it was planted at a time after the read that should have followed it.
+
 **It is not in `bin/test`.** A run takes 3 minutes, and needs root and loop devices.
