@@ -71,6 +71,7 @@
 | Page | Status |
 |---|---|
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
+| [A destination says which headers of its answers are kept](effects/an-answers-headers.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
 | [A reply is final only if it is listed for its operation](effects/final-only-if-listed.md) | in force |

@@ -144,7 +144,9 @@ def write_cluster_file(listed: list[int], file: str = "cluster.toml") -> None:
         f'[remote.flow]\nurl = "http://192.0.2.100:{WORKER_PORT}"\ntoken = "{"t0ken-f0r-a-test" * 2}"\n'
         * options.worker
     )
-    text += '[webhooks.hook]\nscheme = "standard-webhooks"\nsecret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="\n'
+    text += (
+        '[webhooks.hook]\nscheme = "standard-webhooks"\nsecret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="\n'
+    )
     if options.market:
         text += 'app = "market"\ncommand = "scan"\nkey = "{order}"\n[settings.market]\npatience = "4s"\n'
         for name in "psp", "courier", "bus":

@@ -138,13 +138,14 @@ def main() -> None:
     (folder / "classes/META-INF/services/dev.semel.api.Application").write_text(
         "com.example.market.Market\n" if options.market else "Tally\n" + "Flow\n" * (not options.worker)
     )
+    sources = ["../../examples/marketplace/Market.java"] if options.market else ["Tally.java", "Flow.java"]
     sh(
         tools / "javac",
         "-cp",
         f"{pathlib.Path('cli/target/lib').resolve()}/*",
         "-d",
         folder / "classes",
-        *(["examples/marketplace/Market.java"] if options.market else [HERE / "Tally.java", HERE / "Flow.java"]),
+        *(HERE / each for each in sources),
     )
     build_jar(0)
     if plan["backup"]:
