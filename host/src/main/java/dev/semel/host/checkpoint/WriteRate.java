@@ -49,6 +49,7 @@ final class WriteRate {
 
   private final HostSettings settings;
   private double share = 1;
+  private double grantedShare = 1;
   private double ceiling = HIGHEST_CEILING;
   private long reviewedNanos;
   private long seenLateNanos;
@@ -75,13 +76,15 @@ final class WriteRate {
     share = Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, urgency < 1 ? 1 : MOST_SHARE);
     reviewedNanos = nowNanos;
     seenLateNanos = lateNanos;
+    // A larger backlog is worked off no faster, so a disk that has just recovered stays punctual.
+    grantedShare = share * USUAL / Math.max(USUAL, backlog);
     double needed =
         BACKLOGS_A_ROUND * unstoredBytes * SECONDS.toNanos(1) / settings.checkpointNanos();
-    return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * share);
+    return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * grantedShare);
   }
 
   /** As of the last review, how much of their full speed flushes and compactions may have. */
   double backgroundShare() {
-    return Math.min(1, share);
+    return Math.min(1, grantedShare);
   }
 }

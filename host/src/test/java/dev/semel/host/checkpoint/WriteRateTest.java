@@ -50,6 +50,17 @@ class WriteRateTest {
     assertThat(backlog).isLessThan(USUAL_BACKLOG);
   }
 
+  @Test
+  void theLogIsPunctualSoonAfterADiskHasRecovered() {
+    run(30, 125, 0);
+    run(10, 62, 0);
+    run(1, 125, 0);
+    assertThat(backlog).isGreaterThan(USUAL_BACKLOG);
+
+    assertThat(run(20, 125, 0)).isZero();
+    assertThat(backlog).isLessThan(0.75 * USUAL_BACKLOG);
+  }
+
   @ParameterizedTest
   @CsvSource({"0.07, 2", "0.2, 2.4", "0.5, 2.6"})
   void latenessThatIsNotTheirDoingKeepsThemFarFromRefusingCommands(double late, double backlogs) {
