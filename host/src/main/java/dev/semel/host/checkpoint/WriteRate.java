@@ -37,7 +37,7 @@ final class WriteRate {
   private static final double MOST_SHARE = 16;
 
   // Backlogs, as multiples of the one that makes a round due. At three, commands stop.
-  private static final double USUAL = 0.75;
+  private static final double USUAL = 0.8;
   private static final double LOWEST_CEILING = 1;
   private static final double HIGHEST_CEILING = 2;
 
