@@ -14,10 +14,10 @@ import dev.semel.host.port.HostSettings;
 final class WriteRate {
   /**
    * They may write this many times their backlog in the time of a round. The backlog of even rounds
-   * is half a round's log, and the store takes about 0.7 of that. If it takes more, the backlog
+   * is half a round's log, and the store takes 0.7 to 0.8 of that. If it takes more, the backlog
    * grows until the rate is enough.
    */
-  private static final double BACKLOGS_A_ROUND = 1.5;
+  private static final double BACKLOGS_A_ROUND = 1.6;
 
   /** For work that no backlog stands for, such as cleaning a file. */
   private static final double LEAST_BYTES_PER_SECOND = 8 << 20;
@@ -37,9 +37,9 @@ final class WriteRate {
   private static final double MOST_SHARE = 16;
 
   // Backlogs, as multiples of the one that makes a round due. At three, commands stop.
-  private static final double USUAL = 0.8;
+  private static final double USUAL = 0.75;
   private static final double LOWEST_CEILING = 1;
-  private static final double HIGHEST_CEILING = 2;
+  private static final double HIGHEST_CEILING = 1.9;
 
   /**
    * The ceiling sinks, or rises, by one such backlog in this time. Following it down takes a fifth
@@ -47,7 +47,23 @@ final class WriteRate {
    */
   private static final double SINKING_NANOS = SECONDS.toNanos(16);
 
+  /**
+   * A log that is this far behind has too little of the disk even for itself. Checkpoints then
+   * <i>stand aside</i>: they all but stop, and the ceiling rises ahead of their backlog.
+   */
+  private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final double ASIDE_BYTES_PER_SECOND = 1 << 20;
+  private static final double MOST_ASIDE_BACKLOG = 2.5;
+
+  /** They do so for this long in all, and earn it back while their backlog is small. */
+  private static final double MOST_ASIDE_NANOS = SECONDS.toNanos(12);
+
+  private static final double EARNED_SHARE = 0.25;
+  private static final double SMALL_BACKLOG = 1.25;
+
   private final HostSettings settings;
+  private double asideNanosLeft = MOST_ASIDE_NANOS;
   private double share = 1;
   private double grantedShare = 1;
   private double ceiling = HIGHEST_CEILING;
@@ -62,25 +78,49 @@ final class WriteRate {
    * Returns bytes a second.
    *
    * @param lateNanos how late the log's syncs have been in all
+   * @param behindNanos how long its oldest chunk has waited for a sync
    * @param unstoredBytes the log that checkpoints have yet to write
    */
-  long review(long nowNanos, long lateNanos, long unstoredBytes) {
+  long review(long nowNanos, long lateNanos, long behindNanos, long unstoredBytes) {
     double nanos = nowNanos - reviewedNanos;
     double backlog = (double) unstoredBytes / settings.checkpointBytes();
-    double moved = Math.signum(USUAL - backlog) * nanos / SINKING_NANOS;
-    ceiling = Math.clamp(ceiling + moved, LOWEST_CEILING, HIGHEST_CEILING);
+    boolean isAside = standsAside(nanos, behindNanos, backlog);
+    moveCeiling(nanos, backlog, isAside);
     double urgency = Math.clamp((backlog - USUAL) / (ceiling - USUAL), 0, 1);
     double doublings =
         Math.pow(MOST_TOLERANCE, urgency) * nanos / DOUBLING_NANOS
             - (lateNanos - seenLateNanos) / HALVING_NANOS;
-    share = Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, urgency < 1 ? 1 : MOST_SHARE);
+    double mostShare = urgency < 1 ? 1 : MOST_SHARE;
+    share = isAside ? LEAST_SHARE : Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, mostShare);
     reviewedNanos = nowNanos;
     seenLateNanos = lateNanos;
     // A larger backlog is worked off no faster, so a disk that has just recovered stays punctual.
     grantedShare = share * USUAL / Math.max(USUAL, backlog);
     double needed =
         BACKLOGS_A_ROUND * unstoredBytes * SECONDS.toNanos(1) / settings.checkpointNanos();
-    return (long) (Math.max(needed, LEAST_BYTES_PER_SECOND) * grantedShare);
+    return (long)
+        (isAside ? ASIDE_BYTES_PER_SECOND : Math.max(needed, LEAST_BYTES_PER_SECOND) * grantedShare);
+  }
+
+  private boolean standsAside(double nanos, long behindNanos, double backlog) {
+    if (behindNanos < BEHIND_NANOS) {
+      double earned = backlog < SMALL_BACKLOG ? EARNED_SHARE * nanos : 0;
+      asideNanosLeft = Math.min(MOST_ASIDE_NANOS, asideNanosLeft + earned);
+      return false;
+    }
+    asideNanosLeft = Math.max(0, asideNanosLeft - nanos);
+    return asideNanosLeft > 0 && backlog < MOST_ASIDE_BACKLOG;
+  }
+
+  private void moveCeiling(double nanos, double backlog, boolean isAside) {
+    double step = nanos / SINKING_NANOS;
+    if (isAside) {
+      ceiling = Math.clamp(backlog + LOWEST_CEILING - USUAL, ceiling, MOST_ASIDE_BACKLOG);
+    } else if (backlog > USUAL) {
+      ceiling = Math.max(LOWEST_CEILING, ceiling - step);
+    } else {
+      ceiling = Math.min(HIGHEST_CEILING, ceiling + step);
+    }
   }
 
   /** As of the last review, how much of their full speed flushes and compactions may have. */

@@ -21,12 +21,23 @@ class WriteRateTest {
   /** The most that has counted towards refusing commands, if half of the unflushed log did. */
   private double highest;
 
+  /** The same with a third of it, as nodes count. */
+  private double mostCounted;
+
   // What has been logged in the last round and in this one, and what this one has stored.
   private double loggedBefore = 40 * LOGGED_A_SLICE;
   private double logged;
   private double stored;
 
   private double storedShare = 0.7;
+
+  /** The log that waits for the disk, and the longest that any has waited, in slices. */
+  private double queued;
+
+  private double longestWait;
+
+  /** How far the log is behind for other reasons. */
+  private long otherBehindNanos;
 
   /** How much of their rate the writers reach. On a starved host it was 0.4. */
   private double reachedShare = 1;
@@ -48,6 +59,30 @@ class WriteRateTest {
     run(20, 125, 0);
     assertThat(rate.backgroundShare()).isOne();
     assertThat(backlog).isLessThan(USUAL_BACKLOG);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "0.2"})
+  void aDiskThatIsOnlyEnoughForTheLogIsLeftToIt(double latenessBefore) {
+    run(60, 125, latenessBefore);
+    longestWait = 0;
+    run(5, 62, 0);
+    assertThat(longestWait).isLessThan(3);
+
+    run(60, 125, 0);
+    assertThat(backlog).isLessThan(USUAL_BACKLOG);
+  }
+
+  @Test
+  void aLogThatIsAlwaysFarBehindHoldsThemUpOnlyOnce() {
+    run(20, 1000, 0);
+    otherBehindNanos = 3 * SLICE_NANOS;
+    run(45, 1000, 0.9);
+    assertThat(mostCounted).isLessThan(2.8 * USUAL_BACKLOG);
+    for (int second = 0; second < 100; second++) {
+      run(1, 1000, 0.9);
+      assertThat(backlog).isLessThan(1.2 * USUAL_BACKLOG);
+    }
   }
 
   @Test
@@ -107,8 +142,12 @@ class WriteRateTest {
     for (int slice = 0; slice < 10 * seconds; slice++) {
       nowNanos += SLICE_NANOS;
       highest = Math.max(highest, Math.max(backlog, (loggedBefore + logged) / 2));
-      double wanted = reachedShare * rate.review(nowNanos, lateNanos, (long) backlog) / 10;
+      mostCounted = Math.max(mostCounted, Math.max(backlog, (loggedBefore + logged) / 3));
+      long behindNanos = otherBehindNanos + (long) (queued / LOGGED_A_SLICE * SLICE_NANOS);
+      double wanted = reachedShare * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog) / 10;
       double fits = Math.min(1, megabytesASecond * 1e5 / (LOGGED_A_SLICE + wanted));
+      queued = Math.max(0, queued + LOGGED_A_SLICE + fits * wanted - megabytesASecond * 1e5);
+      longestWait = Math.max(longestWait, queued / LOGGED_A_SLICE);
       store(fits * wanted / storedShare);
       lateNanos += (long) ((1 - fits + otherLateness) * SLICE_NANOS);
       late += 1 - fits;
