@@ -32,11 +32,13 @@ Three things were wrong.
 |---|---|
 | The signal | The log that no turn has written yet. It has no steps. |
 | A ceiling | Tolerance rises from 5% at the usual backlog to over 100% at the ceiling. Above it, the rate rises until the writers no longer sleep. |
-| It sinks | From 384 MB to 192 within 16 s, for as long as the backlog is above the usual, and it rises again afterwards. A short spell gets the whole allowance. A lasting one gives it back, at a fifth more of the disk than keeping up takes. |
+| It sinks | From 365 MB to 192 within 15 s, for as long as the backlog is above the usual, and it rises again afterwards. A short spell gets the whole allowance. A lasting one gives it back, at a fifth more of the disk than keeping up takes. |
+| A level catch-up | A large backlog is written no faster than the usual one would be, 60 MB/s, until it meets the ceiling. That fits beside the peak's log on a disk of 125. In the model, the log was late for 18% of the two seconds after a slow spell without this, and for 4% with it. |
+| Standing aside | While the log is 100 ms behind, they write 1 MB/s, and the ceiling rises ahead of their backlog, to 480 MB at most. They have 12 s of that, and earn it back only while the backlog is small. See below. |
 | Priority | They get the normal one from 192 MB unwritten. It used to come at 960 MB unflushed, or after 8 s. |
 | Slack | A third of the unflushed log counts towards the limit, where half did. Only a crash brings that log back into memory, and the rest of the heap is empty then. |
 
-A model of the peak with single turns compared the laws. Figures are the most MB unflushed, in the first 40 s of the starvation and after that. Commands stopped at 1,208 and now stop at 1,812.
+A model of the peak with single turns compared the laws, before the level catch-up and the standing aside were added. Figures are the most MB unflushed, in the first 40 s of the starvation and after that. Commands stopped at 1,208 and now stop at 1,812.
 
 | Syncs late; share of the rate reached | Old law | A fixed ceiling of 384 MB | One of 288 MB | Sinking, with no tolerance below it | **Sinking** |
 |---|---|---|---|---|---|
@@ -49,17 +51,23 @@ A model of the peak with single turns compared the laws. Figures are the most MB
 
 The old law's worst row is what the failed runs showed, 1.3 to 1.5 GB. The fourth column was built first. It yields best, but 7% of lateness sent it all the way to the ceiling, which `WriteRateTest` refused.
 
+**The sinking ceiling alone broke slow disks.** On five real nodes with capped disks, a noisy minute had sunk it. When the disks then fell to half speed, the checkpoints did not yield at all: they took a third of the disk, and commits waited for over a second.
+That trace also showed how the two troubles differ. A starved log is late for 5 to 45% of the time, by tens of milliseconds. One that lacks disk is late all the time, and hundreds of milliseconds behind. Standing aside answers only the second.
+
+With the sinking ceiling, the peak under 24 busy threads had at most 256 MB unwritten and 691 MB unflushed on any node, against 354 and 809. That is 44% of the limit, where it was 70%. Admission still refused a fifth of that run's orders, for want of processors.
+
 ## Not built
 
 | Option | Why not |
 |---|---|
 | Yield only to time that a sync spends on the disk | Linux counts a thread's wait for a processor, but not time that the host withholds. That also delays the disk's own threads in the host. |
 | Free the log several times in a long round | It would halve the unflushed log when rounds are long, for more flushes of RocksDB. With rounds of under 7 s it is not needed. |
-| Lend the memory for lagging members to the backlog | It would let checkpoints stand still for all of 10 s at half speed. But half of the needed speed is less than the log alone needs, so commits wait anyway. |
+| Lend the memory for lagging members to the backlog | With the row above, it would let checkpoints stand aside for 10 s at the peak. But half of the needed speed is less than the log alone needs, so commits wait anyway. |
 
 ## The price
 
-- A disk that is too slow for both is left to the log for about 3 s, where it was 5.
+- At the peak, a disk that is only enough for the log is left to it for 6 s. After that, commits wait and commands are refused. Below 48,000 orders a second it is 10 s.
+- The law has three parts where it had two, and more constants.
 - After a crash in the worst state, a boot reads up to 2.3 GB of log, where it was 1.5.
 
 **Tests.** `WriteRateTest` and `CheckpointWritersTest`. The simulator has no trickle, so it sees only the limits.

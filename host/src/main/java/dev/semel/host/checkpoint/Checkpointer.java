@@ -155,7 +155,9 @@ public final class Checkpointer {
     hurries = isShortOfRoom || !storedCatchUp;
     boolean leads = groups.stream().anyMatch(group -> group.state() == GroupStatus.State.PRIMARY);
     writers.review(now, running ? now - begunNanos : 0, backlog.bytes(), leads);
-    long bytesPerSecond = rate.review(now, log.shared().lateNanos(), log.shared().oldestUnsyncedNanos(), backlog.bytes());
+    long bytesPerSecond =
+        rate.review(
+            now, log.shared().lateNanos(), log.shared().oldestUnsyncedNanos(), backlog.bytes());
     if (hurries) {
       writers.trickle().lift();
     } else {

@@ -54,6 +54,8 @@ final class WriteRate {
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(100);
 
   private static final double ASIDE_BYTES_PER_SECOND = 1 << 20;
+
+  /** At the peak they reach it in 6 s. */
   private static final double MOST_ASIDE_BACKLOG = 2.5;
 
   /** They do so for this long in all, and earn it back while their backlog is small. */
@@ -91,7 +93,8 @@ final class WriteRate {
         Math.pow(MOST_TOLERANCE, urgency) * nanos / DOUBLING_NANOS
             - (lateNanos - seenLateNanos) / HALVING_NANOS;
     double mostShare = urgency < 1 ? 1 : MOST_SHARE;
-    share = isAside ? LEAST_SHARE : Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, mostShare);
+    share =
+        isAside ? LEAST_SHARE : Math.clamp(share * Math.pow(2, doublings), LEAST_SHARE, mostShare);
     reviewedNanos = nowNanos;
     seenLateNanos = lateNanos;
     // A larger backlog is worked off no faster, so a disk that has just recovered stays punctual.
@@ -99,7 +102,9 @@ final class WriteRate {
     double needed =
         BACKLOGS_A_ROUND * unstoredBytes * SECONDS.toNanos(1) / settings.checkpointNanos();
     return (long)
-        (isAside ? ASIDE_BYTES_PER_SECOND : Math.max(needed, LEAST_BYTES_PER_SECOND) * grantedShare);
+        (isAside
+            ? ASIDE_BYTES_PER_SECOND
+            : Math.max(needed, LEAST_BYTES_PER_SECOND) * grantedShare);
   }
 
   private boolean standsAside(double nanos, long behindNanos, double backlog) {

@@ -88,11 +88,13 @@ class WriteRateTest {
   @Test
   void theLogIsPunctualSoonAfterADiskHasRecovered() {
     run(30, 125, 0);
-    run(10, 62, 0);
+    run(6, 62, 0);
     run(1, 125, 0);
-    assertThat(backlog).isGreaterThan(USUAL_BACKLOG);
+    assertThat(backlog).isGreaterThan(2 * USUAL_BACKLOG);
 
+    longestWait = 0;
     assertThat(run(20, 125, 0)).isZero();
+    assertThat(longestWait).isZero();
     assertThat(backlog).isLessThan(0.75 * USUAL_BACKLOG);
   }
 
@@ -144,7 +146,8 @@ class WriteRateTest {
       highest = Math.max(highest, Math.max(backlog, (loggedBefore + logged) / 2));
       mostCounted = Math.max(mostCounted, Math.max(backlog, (loggedBefore + logged) / 3));
       long behindNanos = otherBehindNanos + (long) (queued / LOGGED_A_SLICE * SLICE_NANOS);
-      double wanted = reachedShare * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog) / 10;
+      double wanted =
+          reachedShare * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog) / 10;
       double fits = Math.min(1, megabytesASecond * 1e5 / (LOGGED_A_SLICE + wanted));
       queued = Math.max(0, queued + LOGGED_A_SLICE + fits * wanted - megabytesASecond * 1e5);
       longestWait = Math.max(longestWait, queued / LOGGED_A_SLICE);
