@@ -19,7 +19,7 @@ final class Precedence {
 
   /** The lowest goes first. */
   double rank(TurnBudget budget, long behindNanos, long nowNanos) {
-    return budget.refuses() ? usedNanos(nowNanos) : (double) -(behindNanos + waitNanos);
+    return budget.refuses() ? usedNanos(nowNanos) : (double) -Math.max(behindNanos, waitNanos);
   }
 
   void before(TurnBudget budget) {

@@ -34,6 +34,17 @@ class AdmissionTest {
   }
 
   @Test
+  void theRequestsThatWaitedForATakeOverGetLongerTurnsForAWhile() {
+    Admission admission = new Admission(0);
+    long usualNanos = admission.beforeHandlers(0, 0).requests.leftNanos();
+    admission.onNewPrimary(0);
+
+    assertThat(admission.beforeHandlers(0, 1).requests.leftNanos()).isGreaterThan(4 * usualNanos);
+    assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(4_000)).requests.leftNanos())
+        .isEqualTo(usualNanos);
+  }
+
+  @Test
   void refusesNothingForSlowCommits() {
     cluster.syncNanos = MILLISECONDS.toNanos(200);
     assertThat(cluster.run(0.8, 10).refused).isZero();
