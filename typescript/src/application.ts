@@ -2,6 +2,7 @@ import { inspect } from "node:util";
 import { messageOf, Refusal } from "./errors.js";
 import { History, type HistoryOptions } from "./history.js";
 import { type Immediate, immediate } from "./immediate.js";
+import { failuresFirst, Join, joinedIn, succeeded } from "./join.js";
 import { parseJson, writeJson } from "./json.js";
 import { StateLists } from "./lists.js";
 import { Saga } from "./saga.js";
@@ -10,7 +11,15 @@ import { Sequence } from "./sequence.js";
 import { Signal, type SignalHandlers } from "./signal.js";
 import type { State } from "./state.js";
 import { TrackedRun } from "./tracked.js";
-import { type Cause, type Duration, type Outcome, type Records, Run, type Transaction } from "./transaction.js";
+import {
+  type Cause,
+  type Duration,
+  type JoinedOutcome,
+  type Outcome,
+  type Records,
+  Run,
+  type Transaction,
+} from "./transaction.js";
 import { Workflow, type WorkflowOptions } from "./workflow.js";
 
 export interface CommandOptions<I> {
@@ -40,6 +49,7 @@ interface Question {
   now?: number;
   records: Record<string, unknown>;
   emitted?: string[];
+  joined?: { isWhole: boolean; outcomes: { index: number; context: string; outcome: Outcome }[] };
 }
 
 interface Handler {
@@ -147,6 +157,32 @@ export class Application {
   }
 
   /**
+   * Declares a join, which must stay declared while it has effects. `onAll` runs once, with the outcomes in order.
+   *
+   * With `otherwise`, the first failure breaks the join, so that nothing then waits for a call that hangs. `onAll` does
+   * not run, and `otherwise` gets each outcome: that failure, then those that came before it, and later the others as
+   * they come. So it must be ready to undo a success.
+   */
+  join<R, S>(
+    name: string,
+    onAll: (tx: Transaction, outcomes: JoinedOutcome[]) => Immediate<R>,
+    otherwise?: (tx: Transaction, outcome: JoinedOutcome) => Immediate<S>,
+  ): Join {
+    const join = new Join(name, otherwise === undefined);
+    this.outcome(join.name, (tx, last) => {
+      const joined = joinedIn(last);
+      if (otherwise === undefined ? joined.isWhole : succeeded(joined)) {
+        immediate(onAll(tx, joined.outcomes));
+      } else if (otherwise === undefined) {
+        throw new Error(`the join ${name} has broken, and needs its handler for that back`);
+      } else {
+        for (const outcome of failuresFirst(joined)) immediate(otherwise(tx, outcome));
+      }
+    });
+    return join;
+  }
+
+  /**
    * Declares a schedule, which must stay declared while any key has it. The handler gets the time for which it runs,
    * and its refusal is kept for an operator.
    */
@@ -228,8 +264,11 @@ export class Application {
   }
 }
 
-function outcomeIn({ input, context }: Question): Outcome {
-  return { ...(input as Outcome), context };
+function outcomeIn({ input, context, joined }: Question): Outcome {
+  const last = { ...(input as Outcome), context };
+  if (joined === undefined) return last;
+  const outcomes = joined.outcomes.map(({ outcome, ...place }) => ({ ...outcome, ...place }));
+  return { ...last, joined: { isWhole: joined.isWhole, outcomes } };
 }
 
 function endingOf(thrown: unknown): string {

@@ -1,6 +1,7 @@
 import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
-import type { Call, Message, Outcome, Records, Transaction } from "./transaction.js";
+import { failuresFirst, joinedIn, succeeded } from "./join.js";
+import type { Call, JoinedOutcome, Message, Outcome, Records, Transaction } from "./transaction.js";
 import { emit, isSpent, type Stored, stored, type Waiting } from "./waiting.js";
 
 type OutcomeHandler = (tx: Transaction, outcome: Outcome) => unknown;
@@ -24,7 +25,28 @@ function stillOpen(beforeAnswer: Progress): number {
 /** One kind of step. A key may have many of it open at once. */
 export interface Step {
   /** Emits the step's call or message. It refuses with a conflict while the saga is being undone. */
-  start(tx: Transaction, effect: Omit<Call, "handler" | "name"> | Omit<Message, "handler">): void;
+  start(tx: Transaction, effect: Waiting): void;
+  /** This step as one of several, for a join's `start`. */
+  with(effect: Waiting): Part;
+}
+
+/** A step and its effect. */
+export interface Part {
+  readonly step: string;
+  readonly effect: Waiting;
+}
+
+/** One kind of join of steps. */
+export interface Steps {
+  /** Starts from 1 to 32 of its saga's steps at once. It refuses with a conflict while the saga is being undone. */
+  start(tx: Transaction, parts: readonly Part[]): void;
+}
+
+/** An answered step. In a join, which run stores its undo depends on timing, so that has its origin from the start. */
+interface Answered {
+  step: string;
+  origin: string;
+  outcome: Outcome;
 }
 
 /**
@@ -34,6 +56,10 @@ export interface Step {
 export class Saga {
   /** That of its record, of its open calls, and of its undos' outcome handler. */
   readonly #name: string;
+  readonly #steps = new Map<
+    string,
+    { undo: (tx: Transaction, success: Outcome) => Waiting; handler: OutcomeHandler }
+  >();
 
   /** @internal */
   constructor(
@@ -57,27 +83,57 @@ export class Saga {
    */
   step(name: string, undo: (tx: Transaction, success: Outcome) => Waiting, handler: OutcomeHandler): Step {
     const own = `${this.#name}/${name}`;
-    this.declare(own, (tx, outcome) => {
-      const it = this.#progressOf(tx);
-      it.open = stillOpen(it);
-      if (outcome.state === "succeeded") {
-        const record = stored(tx, { ...immediate(undo(tx, outcome)), context: name });
-        tx.check({ ...record.effect, handler: this.#name });
-        tx.put(`${this.#name}/${it.done++}`, record);
+    this.declare(own, (tx, outcome) => this.#onAnswered(tx, { step: name, origin: tx.newOrigin(), outcome }));
+    this.#steps.set(name, { undo, handler });
+    return {
+      start: (tx, given) => {
+        const effect = this.#cancellable(given, own);
+        const it = this.#goingForward(tx);
+        if ("destination" in effect) tx.call(effect);
+        else tx.send(effect);
+        this.#save(tx, { ...it, open: it.open + 1 });
+      },
+      with: (effect) => ({ step: name, effect }),
+    };
+  }
+
+  /**
+   * Declares a join of steps. `onSuccess` runs once if they all succeed, in place of their own handlers and with the
+   * outcomes in order, unless the saga is being undone by then. If one fails, each outcome goes to its own step's
+   * handler instead: the failure first, and the others as they come.
+   */
+  join(name: string, onSuccess: (tx: Transaction, outcomes: JoinedOutcome[]) => unknown): Steps {
+    const own = `~saga-join/${this.label}/${name}`;
+    this.declare(own, (tx, last) => {
+      const joined = joinedIn(last);
+      const parts = failuresFirst(joined).map((outcome) => {
+        const [step, origin, context] = JSON.parse(outcome.context) as [string, string, string];
+        return { step, origin, outcome: { ...outcome, context } };
+      });
+      if (succeeded(joined) && !this.#progressOf(tx).isUndoing) {
+        for (const part of parts) this.#save(tx, this.#count(tx, this.#progressOf(tx), part));
+        immediate(
+          onSuccess(
+            tx,
+            parts.map((it) => it.outcome),
+          ),
+        );
+      } else {
+        for (const part of parts) this.#onAnswered(tx, part);
       }
-      if (it.isUndoing) return this.#goBack(tx, it);
-      this.#save(tx, it);
-      return handler(tx, outcome);
     });
     return {
-      start: (tx, effect) => {
-        if (["handler", "name"].some((field) => Reflect.get(effect, field) !== undefined)) {
-          throw new TypeError("a step's effect takes no handler or name");
-        }
+      start: (tx, parts) => {
         const it = this.#goingForward(tx);
-        if ("destination" in effect) tx.call({ ...effect, name: this.#name, handler: own });
-        else tx.send({ ...effect, handler: own });
-        this.#save(tx, { ...it, open: it.open + 1 });
+        const effects = parts.map(({ step, effect }) => {
+          this.#stepNamed(step);
+          return {
+            ...this.#cancellable(effect, own),
+            context: JSON.stringify([step, tx.newOrigin(), effect.context ?? ""]),
+          };
+        });
+        tx.emitJoined(effects, false);
+        this.#save(tx, { ...it, open: it.open + parts.length });
       },
     };
   }
@@ -104,6 +160,38 @@ export class Saga {
     const it = this.#goingForward(tx);
     for (let number = 0; number < it.done; number++) tx.delete(`${this.#name}/${number}`);
     this.#save(tx, { ...it, done: 0 });
+  }
+
+  #onAnswered(tx: Transaction, answered: Answered): void {
+    const it = this.#count(tx, this.#progressOf(tx), answered);
+    if (it.isUndoing) {
+      this.#goBack(tx, it);
+    } else {
+      this.#save(tx, it);
+      immediate(this.#stepNamed(answered.step).handler(tx, answered.outcome));
+    }
+  }
+
+  /** Stores the undo of a success. */
+  #count(tx: Transaction, it: Progress, { step, origin, outcome }: Answered): Progress {
+    if (outcome.state !== "succeeded") return { ...it, open: stillOpen(it) };
+    const record = stored(tx, { ...immediate(this.#stepNamed(step).undo(tx, outcome)), context: step }, origin);
+    tx.check({ ...record.effect, handler: this.#name });
+    tx.put(`${this.#name}/${it.done}`, record);
+    return { ...it, open: stillOpen(it), done: it.done + 1 };
+  }
+
+  #stepNamed(name: string) {
+    const step = this.#steps.get(name);
+    if (step === undefined) throw new Error(`the ${this.label} has no step named ${name}`);
+    return step;
+  }
+
+  #cancellable(effect: Waiting, handler: string): Call | Message {
+    if (["handler", "name"].some((field) => Reflect.get(effect, field) !== undefined)) {
+      throw new TypeError("a step's effect takes no handler or name");
+    }
+    return "destination" in effect ? { ...effect, name: this.#name, handler } : { ...effect, handler };
   }
 
   #goBack(tx: Transaction, it: Progress): void {

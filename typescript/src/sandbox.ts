@@ -24,10 +24,23 @@ interface Emitted {
   send?: Message;
   handler?: string;
   context?: string;
+  joins?: number;
+  waitsForAll?: boolean;
+}
+
+/** What the effects of one join share. */
+interface Gathering {
+  size: number;
+  open: number;
+  waitsForAll: boolean;
+  isBroken: boolean;
+  /** The outcomes that its handler has yet to get. */
+  kept: { index: number; context: string; outcome: Answer }[];
 }
 
 interface Open extends Emitted {
   key: string;
+  place?: { index: number; join: Gathering };
   isCancelled?: boolean;
   /** A message's answer, if its command has run but its outcome handler has thrown. */
   delivered?: Answer;
@@ -199,8 +212,7 @@ export class Sandbox {
     const names = this.#onceNames.get(open.key);
     if (freed !== undefined) names?.delete(freed);
     try {
-      if (open.handler !== undefined)
-        this.#run(open.key, "outcome", open.handler, answer, { context: open.context ?? "" });
+      this.#handle(open, answer);
     } catch (thrown) {
       if (freed !== undefined) names?.add(freed);
       throw thrown;
@@ -208,12 +220,31 @@ export class Sandbox {
     this.#open = this.#open.filter((it) => it !== open);
   }
 
+  #handle({ key, handler, context = "", place }: Open, answer: Answer): void {
+    if (handler === undefined) return;
+    if (place === undefined) {
+      this.#run(key, "outcome", handler, answer, { context });
+      return;
+    }
+    const { index, join } = place;
+    const outcomes = [...join.kept, { index, context, outcome: answer }].toSorted((a, b) => a.index - b.index);
+    const isBroken = join.isBroken || (!join.waitsForAll && answer.state !== "succeeded");
+    const isDue = isBroken || join.open === 1;
+    if (isDue) {
+      this.#run(key, "outcome", handler, answer, {
+        context,
+        joined: { isWhole: outcomes.length === join.size, outcomes },
+      });
+    }
+    Object.assign(join, { open: join.open - 1, isBroken, kept: isDue ? [] : outcomes });
+  }
+
   #run(
     key: string,
     kind: string,
     name: string,
     input: unknown,
-    more: { cause?: Cause; eventId?: string; context?: string },
+    more: { cause?: Cause; eventId?: string; context?: string; joined?: object },
   ): unknown {
     const records = Object.fromEntries(this.#records.get(key) ?? []);
     const emitted = [...(this.#onceNames.get(key) ?? [])];
@@ -269,8 +300,12 @@ export class Sandbox {
       if (open.call && (decision.purge || decision.cancel.some((it) => it === open.call?.name)))
         open.isCancelled = true;
     }
+    let place: Open["place"];
     for (const effect of decision.effects) {
-      this.#open.push({ ...effect, key });
+      const { joins: size, waitsForAll = false } = effect;
+      if (size !== undefined) place = { index: 0, join: { size, open: size, waitsForAll, isBroken: false, kept: [] } };
+      this.#open.push(place ? { ...effect, key, place } : { ...effect, key });
+      place = place && place.index + 1 < place.join.size ? { ...place, index: place.index + 1 } : undefined;
       if (effect.call?.once !== undefined) {
         this.#onceNames.set(key, (this.#onceNames.get(key) ?? new Set<string>()).add(effect.call.once));
       }

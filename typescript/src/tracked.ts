@@ -64,12 +64,22 @@ export class TrackedRun implements Transaction {
 
   call(call: Call): void {
     this.tx.call(call);
-    this.#note("call", call.destination, call.path ?? "");
+    this.#noteEmitted(call);
   }
 
   send(message: Message): void {
     this.tx.send(message);
-    this.#note("send", message.app ?? this.app, message.key, message.command);
+    this.#noteEmitted(message);
+  }
+
+  emitJoined(effects: readonly (Call | Message)[], waitsForAll: boolean): void {
+    this.tx.emitJoined(effects, waitsForAll);
+    for (const effect of effects) this.#noteEmitted(effect);
+  }
+
+  #noteEmitted(effect: Call | Message): void {
+    if ("destination" in effect) this.#note("call", effect.destination, effect.path ?? "");
+    else this.#note("send", effect.app ?? this.app, effect.key, effect.command);
   }
 
   cancel(name: string): void {

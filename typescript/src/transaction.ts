@@ -61,6 +61,19 @@ export interface Outcome {
   truncated?: true;
   /** Those that its destination lists in `replies.keep-headers`, by their names in lower case. */
   headers?: Readonly<Record<string, string>>;
+  /** For libraries such as a join: all that this run is given of its effect's join, if it has one. */
+  joined?: Joined;
+}
+
+export interface JoinedOutcome extends Outcome {
+  /** Its effect's place among those of its join, from 0. */
+  index: number;
+}
+
+/** The outcomes of a join that one run is given, in order of emission. It is whole if the join has no others. */
+export interface Joined {
+  isWhole: boolean;
+  outcomes: JoinedOutcome[];
 }
 
 /** One key's named records. It is valid only until the handler returns. */
@@ -91,6 +104,11 @@ export interface Transaction extends Records {
   /** Has a call made after this transaction commits. Effects are unordered. */
   call(call: Call): void;
   send(message: Message): void;
+  /**
+   * For libraries such as a join: emits effects that all name one handler, which gets their outcomes together. Unless
+   * it waits for all, it also runs at the first failure, and for each outcome after that.
+   */
+  emitJoined(effects: readonly (Call | Message)[], waitsForAll: boolean): void;
   /** Whether this key has emitted a call under this `once` name, so that emitting another would fail the run. */
   hasEmitted(once: string): boolean;
   /** Asks that the calls which this key has emitted so far under a name are not sent. */
@@ -123,6 +141,7 @@ export function millisOf(duration: Duration): number {
 }
 
 const LONG_AGO = new Date(0);
+const MOST_JOINED = 32;
 
 /** @internal One run's transaction. It copies each value when it gets it, so that later changes do not count. */
 export class Run implements Transaction {
@@ -208,6 +227,19 @@ export class Run implements Transaction {
     this.#emit({ send: { ...target, app: target.app ?? this.app, input }, handler, context });
   }
 
+  emitJoined(effects: readonly (Call | Message)[], waitsForAll: boolean): void {
+    if (effects.length === 0 || effects.length > MOST_JOINED) {
+      throw new RangeError(`a join has from 1 to ${MOST_JOINED} effects`);
+    } else if (effects.some((it) => it.handler === undefined || it.handler !== effects[0]?.handler)) {
+      throw new TypeError("a join's effects all name the same outcome handler");
+    }
+    const [first, ...rest] = effects.map((effect) => this.#jsonOf(effect));
+    this.#effects.push(`{"joins":${effects.length},"waitsForAll":${waitsForAll},${first?.slice(1)}`, ...rest);
+    for (const effect of effects) {
+      if ("once" in effect && effect.once !== undefined) this.#onceNames.add(effect.once);
+    }
+  }
+
   cancel(name: string): void {
     this.#use(name);
     this.#cancelled.add(name);
@@ -244,11 +276,16 @@ export class Run implements Transaction {
   }
 
   check(effect: Call | Message): void {
+    this.#checked.push(this.#jsonOf(effect));
+  }
+
+  /** Checks an effect as emitting it does, and emits nothing. */
+  #jsonOf(effect: Call | Message): string {
     const count = this.#effects.length;
     const { handler, context, ...call } = effect;
     if ("destination" in call) this.#emit({ call, handler, context });
     else this.send(effect as Message);
-    this.#checked.push(...this.#effects.splice(count));
+    return this.#effects.splice(count).join();
   }
 
   newOrigin(): string {

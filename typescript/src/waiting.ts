@@ -13,7 +13,7 @@ export interface Stored {
 }
 
 /** @internal The effect as a record, for a later run to emit. */
-export function stored(tx: Transaction, effect: Waiting): Stored {
+export function stored(tx: Transaction, effect: Waiting, origin = tx.newOrigin()): Stored {
   if (["handler", "name"].some((field) => Reflect.get(effect, field) !== undefined)) {
     throw new TypeError("an effect that waits its turn takes no handler or name");
   }
@@ -21,7 +21,7 @@ export function stored(tx: Transaction, effect: Waiting): Stored {
   if (Buffer.byteLength(json) > MOST_BYTES) {
     throw new RangeError(`an effect that waits its turn has at most ${MOST_BYTES} bytes`);
   }
-  return { effect: parseJson(json) as Waiting, origin: tx.newOrigin() };
+  return { effect: parseJson(json) as Waiting, origin };
 }
 
 /** @internal Whether its key has emitted its `once` name, so that emitting it would fail the run. */

@@ -26,11 +26,19 @@ const hold = saga.step(
   (tx) => bus(tx, "/release"),
   (tx) => book.start(tx, bus(tx, "/book")),
 );
+const reserve = saga.join("reserve", (tx) => scan.await(tx, "1s"));
+const quotes = app.join("quotes", (tx, all) =>
+  tx.call(bus(tx, `/quoted/${all.map((it) => `${it.context}${it.index}-${it.status}`).join("/")}`)),
+);
 const renewal = app.schedule("renewal", {}, (tx) => ORDER.expect(tx, "subscribed"));
 
 app
   .command("scan", text, (tx, state) => scan.give(tx, state))
   .command("book", any, (tx) => hold.start(tx, bus(tx, "/hold")))
+  .command("reserve", any, (tx) => reserve.start(tx, [hold.with(bus(tx, "/hold")), book.with(bus(tx, "/book"))]))
+  .command("quote", any, (tx) =>
+    quotes.emit(tx, [bus(tx, "/a"), { key: tx.key, command: "capture" }, bus(tx, "/b")], "q"),
+  )
   .command("subscribe", text, (tx, cron) => renewal.start(tx, cron, "Europe/London", "RUN_ONCE"))
   .command("move", text, (tx, state) => {
     const number = (tx.get<number>("moves") ?? 0) + 1;

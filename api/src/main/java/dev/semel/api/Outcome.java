@@ -1,7 +1,8 @@
 package dev.semel.api;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-
 /** A destination's final answer to an effect. A timeout or a "try again" is never an outcome. */
 public interface Outcome {
   /**
@@ -41,4 +42,35 @@ public interface Outcome {
 
   /** What was given to {@link Effect#then}. */
   String context();
+
+  /** Its effect's place among those of its {@link Join}, from 0; or 0 if it has no join. */
+  default int index() {
+    return 0;
+  }
+
+  /** For libraries such as {@link Join}: all that this run is given of its effect's join. */
+  default Joined joined() {
+    return new Joined(List.of(this), true);
+  }
+
+  /**
+   * The outcomes of a join that one run is given.
+   *
+   * @param outcomes in order of emission
+   * @param isWhole whether the join has no others
+   */
+  record Joined(List<Outcome> outcomes, boolean isWhole) {
+    /** Whether every effect of the join has succeeded. */
+    public boolean succeeded() {
+      boolean all = isWhole;
+      for (int i = 0; all && i < outcomes.size(); i++) {
+        all = outcomes.get(i).succeeded();
+      }
+      return all;
+    }
+
+    List<Outcome> failuresFirst() {
+      return outcomes.stream().sorted(Comparator.comparing(Outcome::succeeded)).toList();
+    }
+  }
 }

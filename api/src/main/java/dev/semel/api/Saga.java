@@ -1,5 +1,8 @@
 package dev.semel.api;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -23,9 +26,14 @@ public final class Saga {
 
   /** One kind of step. A key may have many of it open at once. */
   public final class Step {
-    private final String handler;
+    private final String stepName;
+    private final BiFunction<Transaction, Outcome, Effect> undo;
+    private final OutcomeHandler handler;
 
-    private Step(String handler) {
+    private Step(
+        String stepName, BiFunction<Transaction, Outcome, Effect> undo, OutcomeHandler handler) {
+      this.stepName = stepName;
+      this.undo = undo;
       this.handler = handler;
     }
 
@@ -40,16 +48,73 @@ public final class Saga {
 
     /** The same, with a {@linkplain Outcome#context context} for its handlers. */
     public void start(Transaction tx, Effect effect, String context) {
-      if (effect.handler() != null || effect.name() != null) {
-        throw new IllegalArgumentException("a step's effect takes no then or named");
-      }
-      Progress it = progressOf(tx);
-      Refusal.conflictIf(it.isUndoing, "the " + label + " is being undone");
-      tx.emit((effect.targetKey() == null ? effect.named(name) : effect).then(handler, context));
+      Progress it = goingForward(tx);
+      tx.emit(cancellable(effect).then(name + "/" + stepName, context));
       save(tx, new Progress(it.open + 1, it.done, false, it.refused));
+    }
+
+    /** This step as one of several, for {@link Steps#start}. */
+    public Part with(Effect effect) {
+      return with(effect, "");
+    }
+
+    /** The same, with a {@linkplain Outcome#context context} for its handlers. */
+    public Part with(Effect effect, String context) {
+      return new Part(this, effect, context);
+    }
+
+    private void onAnswered(Transaction tx, Outcome outcome, String origin) {
+      Progress next = count(tx, progressOf(tx), outcome, origin);
+      if (next.isUndoing) {
+        goBack(tx, next);
+      } else {
+        save(tx, next);
+        handler.handle(tx, outcome);
+      }
+    }
+
+    /** Stores the undo of a success. */
+    private Progress count(Transaction tx, Progress it, Outcome outcome, String origin) {
+      int done = it.done;
+      if (outcome.succeeded()) {
+        tx.put(name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName, origin));
+      }
+      return new Progress(stillOpen(it), done, it.isUndoing, it.refused);
     }
   }
 
+  /** A step and its effect, as {@link Step#with} gives them. */
+  public record Part(Step step, Effect effect, String context) {}
+
+  /** One kind of join of steps. */
+  public final class Steps {
+    private final String handler;
+
+    private Steps(String handler) {
+      this.handler = handler;
+    }
+
+    /**
+     * Starts from 1 to {@link Join#MOST_EFFECTS} of this saga's steps at once.
+     *
+     * @throws Refusal a conflict, while the saga is being undone
+     */
+    public void start(Transaction tx, List<Part> parts) {
+      Progress it = goingForward(tx);
+      List<Effect> effects = new ArrayList<>();
+      for (Part part : parts) {
+        if (!part.step.equals(steps.get(part.step.stepName))) {
+          throw new IllegalArgumentException(part.step.stepName + " is no step of the " + label);
+        }
+        String context = JoinedStep.context(part.step.stepName, tx.newOrigin(), part.context);
+        effects.add(cancellable(part.effect).then(handler, context));
+      }
+      tx.emitJoined(effects, false);
+      save(tx, new Progress(it.open + parts.size(), it.done, false, it.refused));
+    }
+  }
+
+  private final Map<String, Step> steps = new HashMap<>();
   private final Registry registry;
   private final String label;
 
@@ -90,24 +155,60 @@ public final class Saga {
    */
   public Step step(
       String stepName, BiFunction<Transaction, Outcome, Effect> undo, OutcomeHandler handler) {
-    Step step = new Step(name + "/" + stepName);
+    Step step = new Step(stepName, undo, handler);
     registry.outcome(
-        step.handler,
-        (tx, outcome) -> {
-          Progress it = progressOf(tx);
-          int done = it.done;
-          if (outcome.succeeded()) {
-            tx.put(name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName));
-          }
-          Progress next = new Progress(stillOpen(it), done, it.isUndoing, it.refused);
-          if (it.isUndoing) {
-            goBack(tx, next);
-          } else {
-            save(tx, next);
-            handler.handle(tx, outcome);
-          }
-        });
+        name + "/" + stepName, (tx, outcome) -> step.onAnswered(tx, outcome, tx.newOrigin()));
+    steps.put(stepName, step);
     return step;
+  }
+
+  /**
+   * Declares a join of steps. Call it in {@code register}. If one of the steps fails, each outcome
+   * goes to its own step's handler instead: the failure first, and the others as they come.
+   *
+   * @param onSuccess runs once if they all succeed, in place of their own handlers and with the
+   *     outcomes in order, unless the saga is being undone by then
+   */
+  public Steps join(String joinName, BiConsumer<Transaction, List<Outcome>> onSuccess) {
+    Steps join = new Steps("~saga-join/" + label + "/" + joinName);
+    registry.outcome(join.handler, (tx, last) -> onJoined(tx, last.joined(), onSuccess));
+    return join;
+  }
+
+  private void onJoined(
+      Transaction tx, Outcome.Joined joined, BiConsumer<Transaction, List<Outcome>> onSuccess) {
+    List<JoinedStep> parts = joined.failuresFirst().stream().map(JoinedStep::of).toList();
+    Progress it = progressOf(tx);
+    if (joined.succeeded() && !it.isUndoing) {
+      for (JoinedStep part : parts) {
+        it = stepOf(part).count(tx, it, part, part.origin());
+      }
+      save(tx, it);
+      onSuccess.accept(tx, List.copyOf(parts));
+    } else {
+      parts.forEach(part -> stepOf(part).onAnswered(tx, part, part.origin()));
+    }
+  }
+
+  private Step stepOf(JoinedStep part) {
+    Step step = steps.get(part.stepName());
+    if (step == null) {
+      throw new IllegalStateException("the " + label + " has no step named " + part.stepName());
+    }
+    return step;
+  }
+
+  private Effect cancellable(Effect effect) {
+    if (effect.handler() != null || effect.name() != null) {
+      throw new IllegalArgumentException("a step's effect takes no then or named");
+    }
+    return effect.targetKey() == null ? effect.named(name) : effect;
+  }
+
+  private Progress goingForward(Records records) {
+    Progress it = progressOf(records);
+    Refusal.conflictIf(it.isUndoing, "the " + label + " is being undone");
+    return it;
   }
 
   /** How many steps await their answers. In a step's handler, its own is not among them. */
@@ -136,8 +237,7 @@ public final class Saga {
    * @throws Refusal a conflict, while the saga is being undone
    */
   public void commit(Transaction tx) {
-    Progress it = progressOf(tx);
-    Refusal.conflictIf(it.isUndoing, "the " + label + " is being undone");
+    Progress it = goingForward(tx);
     for (int number = 0; number < it.done; number++) {
       tx.delete(name + "/" + number);
     }

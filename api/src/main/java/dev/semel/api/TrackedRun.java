@@ -69,6 +69,16 @@ final class TrackedRun implements Transaction, State.Watcher {
   @Override
   public void emit(Effect effect) {
     tx.emit(effect);
+    noteEmitted(effect);
+  }
+
+  @Override
+  public void emitJoined(List<Effect> effects, boolean waitsForAll) {
+    tx.emitJoined(effects, waitsForAll);
+    effects.forEach(this::noteEmitted);
+  }
+
+  private void noteEmitted(Effect effect) {
     String target = effect.targetKey();
     if (target == null) {
       note("call", effect.destination(), effect.path());

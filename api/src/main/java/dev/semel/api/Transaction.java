@@ -1,5 +1,6 @@
 package dev.semel.api;
 
+import java.util.List;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -44,6 +45,17 @@ public interface Transaction extends Records {
 
   /** Has a call made after this transaction commits. Effects are unordered. */
   void emit(Effect effect);
+
+  /**
+   * For libraries such as {@link Join}: emits effects that all name one outcome handler, which gets
+   * their outcomes {@linkplain Outcome#joined together}.
+   *
+   * @param waitsForAll if false, the handler also runs at the first failure, and for each outcome
+   *     after that
+   */
+  default void emitJoined(List<Effect> effects, boolean waitsForAll) {
+    throw new UnsupportedOperationException("this class has no emitJoined; test with Sandbox");
+  }
 
   /**
    * Whether this key has emitted a call under this {@link Effect#once} name, so that emitting

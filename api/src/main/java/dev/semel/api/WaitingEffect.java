@@ -25,6 +25,10 @@ record WaitingEffect(
   private static final int LONGEST_CONTEXT = 1024;
 
   static WaitingEffect of(Transaction tx, Effect effect, String context) {
+    return of(tx, effect, context, tx.newOrigin());
+  }
+
+  static WaitingEffect of(Transaction tx, Effect effect, String context, String origin) {
     if (effect.handler() != null || effect.name() != null) {
       throw new IllegalArgumentException("an effect that waits its turn takes no then or named");
     } else if (context.length() > LONGEST_CONTEXT || !UTF_8.newEncoder().canEncode(context)) {
@@ -47,7 +51,7 @@ record WaitingEffect(
         effect.method(),
         effect.headers(),
         effect.onceName(),
-        tx.newOrigin());
+        origin);
   }
 
   /** Whether its key has emitted its {@code once} name, so that emitting it would fail the run. */

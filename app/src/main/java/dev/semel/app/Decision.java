@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
@@ -28,15 +29,17 @@ public final class Decision<R> {
    *     path is the command.
    * @param onceName null unless it is the one emission of a named action
    * @param origin null unless it has waited in a record
+   * @param join null unless it is joined. The ID counts only the joins of this run.
    */
   public record Emitted(
       String destination,
       Intent intent,
       @Nullable AppKey target,
       @Nullable String onceName,
-      @Nullable RunOrigin origin) {
+      @Nullable RunOrigin origin,
+      @Nullable JoinPlace join) {
     Emitted with(Intent changed) {
-      return new Emitted(destination, changed, target, onceName, origin);
+      return new Emitted(destination, changed, target, onceName, origin, join);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import dev.semel.format.effect.JoinPlace;
 import static dev.semel.app.ConfinedRun.utf8Length;
 
 import dev.semel.api.Effect;
@@ -38,7 +39,7 @@ final class EmittedEffects {
     nextOrigin = origin;
   }
 
-  void add(Effect effect, byte[] json, @Nullable Shape shape, String key) {
+  void add(Effect effect, byte[] json, @Nullable Shape shape, String key, @Nullable JoinPlace join) {
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
     if (emitted.size() == most) {
       throw run.violated(new OverLimit("a handler may emit at most " + most + " effects"));
@@ -56,7 +57,7 @@ final class EmittedEffects {
             + intent.body().length);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
     run.spend(target == null ? 0 : target.prefix().length);
-    emitted.add(new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin));
+    emitted.add(new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin, join));
     nextOrigin = null;
   }
 

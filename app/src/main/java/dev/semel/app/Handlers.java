@@ -53,42 +53,6 @@ public final class Handlers {
   /** Why no handler can be given a request. If it is not too large, it is malformed. */
   public record BadRequest(boolean tooLarge, String detail) {}
 
-  private record GivenOutcome(ServiceAnswer answer, String context, boolean isReply)
-      implements Outcome {
-    @Override
-    public boolean succeeded() {
-      return answer.succeeded();
-    }
-
-    @Override
-    public int status() {
-      return withdrawn() ? 0 : answer.status();
-    }
-
-    @Override
-    public boolean withdrawn() {
-      return answer.isWithdrawn();
-    }
-
-    @Override
-    public boolean truncated() {
-      return answer.truncated();
-    }
-
-    @Override
-    public Map<String, String> headers() {
-      return answer.headers();
-    }
-
-    @Override
-    public <T> T body(Class<T> type) {
-      HandlerStack.requireRoom();
-      return isReply
-          ? ValueJson.readReply(answer.body(), type)
-          : ValueJson.readAnswer(answer.body(), type);
-    }
-  }
-
   /**
    * What an outcome handler may call: any destination. The command's declaration is not stored with
    * its effects, and refusing here would strand a chain of calls that has already begun.
@@ -271,17 +235,35 @@ public final class Handlers {
   /** The same for a call or a message. */
   public @Nullable Function<Transaction, Object> outcome(
       Intent effect, ServiceAnswer answer, boolean isOfMessage) {
-    OutcomeHandler handler =
-        worker == null
-            ? outcomes.get(effect.handler())
-            : (tx, outcome) -> atWorker(tx, new Worker.OfOutcome(effect.handler(), outcome));
+    OutcomeHandler handler = handlerOf(effect);
     if (handler == null) {
       return null;
     }
     return transaction -> {
-      handler.handle(transaction, new GivenOutcome(answer, effect.context(), isOfMessage));
+      handler.handle(transaction, new GivenOutcome(answer, effect.context(), isOfMessage, 0));
       return NO_REPLY;
     };
+  }
+
+  /** The same for some outcomes of a join. */
+  public @Nullable Function<Transaction, Object> outcome(Intent effect, Gathering gathering) {
+    OutcomeHandler handler = handlerOf(effect);
+    if (handler == null) {
+      return null;
+    }
+    return transaction -> {
+      Outcome due = gathering.gather(transaction);
+      if (due != null) {
+        handler.handle(transaction, due);
+      }
+      return NO_REPLY;
+    };
+  }
+
+  private @Nullable OutcomeHandler handlerOf(Intent effect) {
+    return worker == null
+        ? outcomes.get(effect.handler())
+        : (tx, outcome) -> atWorker(tx, new Worker.OfOutcome(effect.handler(), outcome));
   }
 
   public Settings settings() {

@@ -48,8 +48,8 @@ public interface RunOwner<R> {
   /** Applies the owner's own rules to a call's method and headers. */
   default void admitShape(String destination, Shape shape) {}
 
-  /** What fails the run because the names of actions that are emitted once cannot be stored. */
-  default @Nullable RuntimeException whyNoOnce() {
+  /** What fails the run because its group cannot yet store this feature of level 12. */
+  default @Nullable RuntimeException whyNotYet(String feature) {
     return null;
   }
 

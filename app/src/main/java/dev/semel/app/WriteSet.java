@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import dev.semel.format.effect.JoinPlace;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Cause;
@@ -68,6 +69,8 @@ public final class WriteSet<R> extends ConfinedRun
 
   private int listedNames;
   private int origins;
+  private int joins;
+  private int unfinishedJoins;
 
   /** The handler's own copy of the input, which it may change. */
   private volatile byte @Nullable [] rawInput;
@@ -96,6 +99,9 @@ public final class WriteSet<R> extends ConfinedRun
   public void decide(Function<Transaction, Object> handler) {
     try {
       byte[] reply = toReply(handler.apply(this));
+      if (unfinishedJoins > 0) {
+        throw new IllegalStateException("the handler went on after a join was only partly emitted");
+      }
       spend(reply.length);
       decision.reply = reply;
       if (timers != null) {
@@ -220,6 +226,33 @@ public final class WriteSet<R> extends ConfinedRun
    * left to an operator, unless {@code chosenKey} is empty.
    */
   public void emit(Effect effect, String chosenKey) {
+    emit(effect, chosenKey, null);
+  }
+
+  @Override
+  public void emitJoined(List<Effect> members, boolean waitsForAll) {
+    HandlerStack.requireSomeRoom();
+    checkRunning();
+    List<Effect> own = List.copyOf(members);
+    JoinRules.check(own);
+    requireLevel12("a join");
+    int id = joins++;
+    // Half a join would never end, so a handler cannot catch what stops it and go on.
+    unfinishedJoins++;
+    for (int i = 0; i < own.size(); i++) {
+      emit(own.get(i), "", new JoinPlace(id, i, own.size(), waitsForAll));
+    }
+    unfinishedJoins--;
+  }
+
+  private void requireLevel12(String what) {
+    RuntimeException whyNot = askOwner(() -> owner.whyNotYet(what));
+    if (whyNot != null) {
+      throw violated(whyNot);
+    }
+  }
+
+  private void emit(Effect effect, String chosenKey, @Nullable JoinPlace join) {
     HandlerStack.requireSomeRoom();
     byte[] json =
         effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
@@ -228,7 +261,7 @@ public final class WriteSet<R> extends ConfinedRun
     if (onceName != null && hasEmitted(onceName)) {
       throw violated(OnceRules.secondEmission(onceName));
     }
-    effects().add(effect, json, shape, chosenKey);
+    effects().add(effect, json, shape, chosenKey, join);
   }
 
   @Override
@@ -310,7 +343,7 @@ public final class WriteSet<R> extends ConfinedRun
       checkWithOwner(effect);
       if (effect.onceName() != null) {
         OnceRules.checkName(effect.onceName());
-        RuntimeException whyNot = owner.whyNoOnce();
+        RuntimeException whyNot = owner.whyNotYet("a call with once");
         if (whyNot != null) {
           throw violated(whyNot);
         }

@@ -171,6 +171,31 @@ class LibrariesTest extends BazaarTest {
   }
 
   @Test
+  void joinsGoOnThroughAKill() throws Exception {
+    List<String> quoted = IntStream.range(0, 50).mapToObj(it -> "quoted-" + it).toList();
+    List<String> trips = IntStream.range(0, 50).mapToObj(it -> "trip-" + it).toList();
+    var started =
+        Stream.concat(
+                quoted.stream().map(it -> run(it, "quote", "")),
+                trips.stream().map(it -> run(it, "reserve", "")))
+            .toList();
+    started.getFirst().join();
+    cluster.start(1);
+
+    eventually(() -> assertThat(keysIn("failed")).containsExactlyInAnyOrderElementsOf(trips));
+    for (String key : trips) {
+      assertThat(actions.get(key).subList(0, 2)).containsExactlyInAnyOrder("/hold", "/book");
+      assertThat(actions.get(key)).hasSize(4).endsWith("/unbook", "/release");
+    }
+    for (String key : quoted) {
+      eventually(
+          () ->
+              assertThat(actions.get(key))
+                  .containsExactlyInAnyOrder("/a", "/b", "/quoted/q0-200/q1-409/q2-200"));
+    }
+  }
+
+  @Test
   void aWaitingCallThatADroppedHistoryMadeIsNotMadeAgainByANewCommandsChain() throws Exception {
     operate("timers", "pause");
     run("order", "remind", "").join();

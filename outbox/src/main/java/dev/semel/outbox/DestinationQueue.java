@@ -140,6 +140,8 @@ public final class DestinationQueue {
    */
   private boolean recovering;
 
+  private long heldCheckedNanos;
+
   DestinationQueue(
       ViewParts view,
       DestinationLimits limiter,
@@ -409,6 +411,10 @@ public final class DestinationQueue {
     return status.report(loader.inheritedOpen());
   }
 
+  SlotTable slots() {
+    return slots;
+  }
+
   Acknowledgements acknowledgements() {
     return acknowledgements;
   }
@@ -668,6 +674,10 @@ public final class DestinationQueue {
    */
   private void logLateAnswers(long nowNanos) {
     boolean full = table.memory().isFull();
+    if (slots.held() > 0 && (full || Math.abs(nowNanos - heldCheckedNanos) >= SLOT_PATIENCE_NANOS / 4)) {
+      heldCheckedNanos = nowNanos;
+      slots.promoteHeld(it -> full || nowNanos - it.answeredNanos() >= SLOT_PATIENCE_NANOS * 3 / 4);
+    }
     if ((fence == null || recovering)
         && acknowledgements.unlogged() > 0
         && !ports.diskRoom().isShort()) {

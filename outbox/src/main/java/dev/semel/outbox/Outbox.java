@@ -1,5 +1,6 @@
 package dev.semel.outbox;
 
+import dev.semel.outbox.effect.SlotTable;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
@@ -215,6 +216,10 @@ public final class Outbox {
 
   public DestinationQueue queueOf(AnsweredCall outcome) {
     return destinations.numbered(outcome.destination());
+  }
+
+  public SlotTable slotsOf(Slot slot) {
+    return queueOf(slot).slots();
   }
 
   /** The whole effect of an outcome that has been taken, and cannot simply be closed. */

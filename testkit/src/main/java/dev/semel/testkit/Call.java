@@ -25,6 +25,9 @@ public final class Call {
   final Chain chain;
 
   private final Map<String, String> answerHeaders = new HashMap<>();
+  /** The number of the decision that has emitted it. */
+  final long decision;
+
   private final Sandbox sandbox;
 
   private final String key;
@@ -39,7 +42,8 @@ public final class Call {
    */
   @Nullable ServiceAnswer delivered;
 
-  Call(Sandbox sandbox, String key, Decision.Emitted effect, Chain chain) {
+  Call(Sandbox sandbox, String key, Decision.Emitted effect, Chain chain, long decision) {
+    this.decision = decision;
     this.chain = chain;
     this.sandbox = sandbox;
     this.key = key;

@@ -1,5 +1,8 @@
 package dev.semel.testkit;
 
+import dev.semel.app.GivenOutcome;
+import dev.semel.app.Gathering;
+import dev.semel.format.effect.JoinPlace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -51,6 +54,7 @@ public final class Sandbox {
   private final List<Call> open = new ArrayList<>();
   private final Map<Store.Name, Timer> timers = new HashMap<>();
   private final Map<Store.Name, Reply> events = new HashMap<>();
+  private long decisions;
 
   /** Runs the application with no settings, in a cluster that has these destinations. */
   public Sandbox(Application application, String... destinations) {
@@ -239,15 +243,19 @@ public final class Sandbox {
     if (call.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       run.transaction.handlesOutcome();
+      boolean isReply = call.targetKey().isPresent();
+      JoinPlace join = call.effect.join();
+      Function<Transaction, Object> handler =
+          join == null
+              ? handlers.outcome(intent, answer, isReply)
+              : handlers.outcome(
+                  intent,
+                  new Gathering(
+                      call.decision,
+                      join,
+                      List.of(new GivenOutcome(answer, intent.context(), isReply, join.index()))));
       apply(
-          call.key(),
-          call.chain,
-          decide(
-              run,
-              found(
-                  handlers.outcome(intent, answer, call.targetKey().isPresent()),
-                  "outcome handler",
-                  intent.handler())));
+          call.key(), call.chain, decide(run, found(handler, "outcome handler", intent.handler())));
     }
   }
 
@@ -347,9 +355,10 @@ public final class Sandbox {
                 call.key().equals(key)
                     && call.name().filter(decision.cancelled()::contains).isPresent())
         .forEach(Call::cancel);
+    decisions++;
     Chain chain = before.after(handlers.appKey(key), used);
     for (Decision.Emitted effect : decision.effects()) {
-      open.add(new Call(this, key, effect, chain));
+      open.add(new Call(this, key, effect, chain, decisions));
       if (effect.onceName() != null) {
         store.onceNames.add(new Store.Name(key, effect.onceName()));
       }

@@ -1,5 +1,9 @@
 package dev.semel.cli.testing;
 
+import static java.util.stream.Collectors.joining;
+import java.util.List;
+import dev.semel.api.Transaction;
+import dev.semel.api.Join;
 import dev.semel.api.Application;
 import dev.semel.api.Effect;
 import dev.semel.api.Registry;
@@ -79,11 +83,34 @@ public final class Bazaar implements Application {
           return true;
         });
     declareFlows(registry);
+    declareQuotes(registry);
     registry.command(
         "forget",
         byte[].class,
         (tx, _) -> {
           tx.purge();
+          return true;
+        });
+  }
+
+  private static Effect bus(Transaction tx, String path) {
+    return Effect.call("bus", path, tx.key());
+  }
+
+  private static void declareQuotes(Registry registry) {
+    Join quotes =
+        Join.declare(
+            registry,
+            "quotes",
+            (tx, all) ->
+                tx.emit(bus(tx, all.stream().map(it -> it.context() + it.index() + "-" + it.status()).collect(joining("/", "/quoted/", "")))));
+    registry.command(
+        "quote",
+        byte[].class,
+        Set.of("bus"),
+        (tx, _) -> {
+          Effect refused = Effect.send("bazaar", tx.key(), "capture", 0);
+          quotes.emit(tx, List.of(bus(tx, "/a"), refused, bus(tx, "/b")), "q");
           return true;
         });
   }
@@ -111,6 +138,15 @@ public final class Bazaar implements Application {
             "hold",
             (tx, _) -> Effect.call("bus", "/release", tx.key()),
             (tx, _) -> book.start(tx, Effect.call("bus", "/book", tx.key())));
+    Saga.Steps reserve = saga.join("reserve", (tx, _) -> scan.await(tx, Duration.ofSeconds(1)));
+    registry.command(
+        "reserve",
+        byte[].class,
+        Set.of("bus"),
+        (tx, _) -> {
+          reserve.start(tx, List.of(hold.with(bus(tx, "/hold")), book.with(bus(tx, "/book"))));
+          return true;
+        });
     Schedule renewal =
         Schedule.declare(
             this, registry, "renewal", Set.of(), (tx, _) -> ORDER.expect(tx, "subscribed"));

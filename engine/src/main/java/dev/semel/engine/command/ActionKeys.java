@@ -1,5 +1,7 @@
 package dev.semel.engine.command;
 
+import java.util.function.Supplier;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.RunOrigin;
@@ -249,7 +251,7 @@ final class ActionKeys {
   }
 
   /** Tells the run that begins a chain from all others. */
-  static String nameOfRun(Lineage root) {
+  static UUID nameOfRun(Lineage root) {
     return nameOfRun(root, new ByteWriter());
   }
 
@@ -257,7 +259,7 @@ final class ActionKeys {
    * Tells the run of an outcome handler from all others. It goes by the effect's ID, which may
    * differ in another history, only if the effect has neither a drawn key nor a name for good.
    */
-  static String nameOfRun(long secret, EffectRow parent, boolean isWithdrawn, String id) {
+  static UUID nameOfRun(long secret, EffectRow parent, boolean isWithdrawn, Supplier<String> id) {
     Lineage chain = chainOf(secret, parent);
     OnceName once = parent.onceName();
     ByteWriter effect = new ByteWriter();
@@ -266,15 +268,20 @@ final class ActionKeys {
     } else if (once == null && chain.call() != Lineage.NO_CALL) {
       effect.int8(2).int64(chain.call());
     } else {
-      effect.int8(3).text(id);
+      effect.int8(3).text(id.get());
     }
     return nameOfRun(chain, effect);
   }
 
-  private static String nameOfRun(Lineage chain, ByteWriter effect) {
+  /** The same for the run that gets a whole join, whichever of its outcomes came last. */
+  static UUID nameOfRun(long secret, EffectRow parent, JoinPlace join) {
+    return nameOfRun(chainOf(secret, parent), new ByteWriter().int8(4).int64(join.id()));
+  }
+
+  private static UUID nameOfRun(Lineage chain, ByteWriter effect) {
     ByteBuffer hash =
         Digests.sha256(effect.int64(chain.rootHigh()).int32(chain.rootLow()), NOTHING);
-    return "~" + new UUID(hash.getLong(), hash.getLong());
+    return new UUID(hash.getLong(), hash.getLong());
   }
 
   boolean hasRows() {

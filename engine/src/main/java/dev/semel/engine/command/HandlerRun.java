@@ -1,5 +1,7 @@
 package dev.semel.engine.command;
 
+import java.util.UUID;
+import dev.semel.format.effect.JoinPlace;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Refusal;
@@ -49,8 +51,8 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   /** What has caused a run. */
   interface Namer {
-    /** Gives {@link RunOrigin#name}, and has the run's twin noted. */
-    String nameOf(HandlerRun run);
+    /** Tells the run from all others, and has its twin noted. */
+    UUID nameOf(HandlerRun run);
   }
 
   record EmittedCall(DestinationQueue queue, long sequence, EffectRow row) {
@@ -110,6 +112,7 @@ final class HandlerRun implements RunOwner<RowRef> {
   private @Nullable ListChange listChange;
   private boolean lackedTime;
   private long commandId;
+  private long firstJoinId;
 
   HandlerRun(
       DecisionLog log,
@@ -161,6 +164,7 @@ final class HandlerRun implements RunOwner<RowRef> {
     listChange = null;
     lackedTime = false;
     commandId = 0;
+    firstJoinId = 0;
   }
 
   /** Has the rows loaded that a run with a twin needs. */
@@ -361,12 +365,24 @@ final class HandlerRun implements RunOwner<RowRef> {
     if (decision.effects().get(index).intent().hasHandler() && names.length > 0) {
       ownFields.add(EffectField.KEPT, names.length).raw(names, 0, names.length);
     }
+    JoinPlace join = decision.effects().get(index).join();
+    if (join != null) {
+      join.withId(firstJoinId() + join.id()).addTo(ownFields);
+    }
     RunOrigin stored = decision.effects().get(index).origin();
     Fields<EffectField> fields =
         withOrigin(ownFields.build(), stored == null ? restartMillis : restartMillisOf(stored));
     return kept.isWholeKey() && !followsUnknownNames()
         ? fields.with(EffectField.MANY_NAMES, 1)
         : fields;
+  }
+
+  /** It is the same in every history, since the name of a join's last run is made from it. */
+  private long firstJoinId() {
+    if (parent != null && firstJoinId == 0) {
+      firstJoinId = requireNonNull(namer).nameOf(this).getMostSignificantBits() >>> 2;
+    }
+    return firstJoinId;
   }
 
   /** The history that a later restart has lost had the stored effect too, and may have sent it. */
@@ -446,7 +462,7 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   @Override
   public RunOrigin origin() {
-    String name = requireNonNull(namer).nameOf(this);
+    String name = "~" + requireNonNull(namer).nameOf(this);
     return new RunOrigin(
         followOns == null ? 0 : followOns.earliestMillis(),
         restartMillis,
@@ -461,10 +477,10 @@ final class HandlerRun implements RunOwner<RowRef> {
   }
 
   @Override
-  public @Nullable RuntimeException whyNoOnce() {
+  public @Nullable RuntimeException whyNotYet(String feature) {
     return log.featureLevel() >= FeatureLevel.FEWER_CHOICES
         ? null
-        : new NotReady("a call with once needs every node of its group to be upgraded");
+        : new NotReady(feature + " needs every node of its group to be upgraded");
   }
 
   @Override

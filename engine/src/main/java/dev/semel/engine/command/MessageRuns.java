@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
@@ -226,9 +227,9 @@ final class MessageRuns {
       return;
     }
     OutcomeRun run =
-        new OutcomeRun(row, message.chain(), failures) {
+        new OutcomeRun(row, message.chain(), failures, new HeldAnswers(outbox)) {
           @Override
-          public void onNeedsRow(RowRef missing, List<RowRef> keep) {
+          void await(RowRef missing, List<RowRef> keep) {
             pending.whenLoaded(missing, keep, () -> runOutcome(message, restarts), null);
           }
 
@@ -249,6 +250,13 @@ final class MessageRuns {
           }
         };
     if (isOrphan) {
+      if (JoinPlace.of(row) != null) {
+        messages.keepUnheard(
+            row,
+            "its key was purged, so no handler heard the answer to message "
+                + message.row().id()
+                + OutcomeRun.besideOrphan(row));
+      }
       run.skip();
     } else {
       run.start(runner, apps, twins, message.answer(), true, restarts);

@@ -1,5 +1,12 @@
 package dev.semel.engine.command;
 
+import java.util.UUID;
+import java.util.ArrayList;
+import dev.semel.primary.state.RowRef;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.app.GivenOutcome;
+import dev.semel.app.Gathering;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
@@ -21,20 +28,38 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   private @Nullable Function<Transaction, Object> handler;
   private boolean isWithdrawn;
 
-  OutcomeRun(EffectRow row, @Nullable LiveChain chain, HandlerFailures failures) {
+  // For a joined effect: its place, and the answers of its join that close with it.
+  private final @Nullable JoinPlace join;
+  private final HeldAnswers heldAnswers;
+  private List<Slot> companions = List.of();
+  private @Nullable Gathering gathering;
+
+  OutcomeRun(EffectRow row, @Nullable LiveChain chain, HandlerFailures failures, HeldAnswers heldAnswers) {
     this.row = row;
     this.chain = chain;
     this.failures = failures;
+    this.heldAnswers = heldAnswers;
+    join = JoinPlace.of(row);
   }
 
   /** That of its call or message. */
   abstract String id();
+
+  /** Schedules another run for when a row has come. */
+  abstract void await(RowRef missing, List<RowRef> keep);
 
   /** Schedules another run after a failure. */
   abstract void postpone(String why);
 
   /** Closes the effect in the entry that has its handler's decision, which emitted these calls. */
   abstract void close(List<EmittedCall> calls);
+
+  /** What an operator must know of an orphan besides its own answer, since its key's records went. */
+  static String besideOrphan(EffectRow orphan) {
+    return JoinPlace.of(orphan) == null
+        ? ""
+        : "; it was joined with other effects, which may have succeeded unheard too";
+  }
 
   /** Closes an orphan, whose handler never runs. */
   final void skip() {
@@ -49,7 +74,12 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
       boolean isOfMessage,
       Restarts restarts) {
     Handlers app = apps.get(row.appKey().app());
-    handler = app == null ? null : app.outcome(row.intent(), answer, isOfMessage);
+    if (app != null && join == null) {
+      handler = app.outcome(row.intent(), answer, isOfMessage);
+    } else if (app != null && join != null) {
+      gathering = gather(join, answer, isOfMessage);
+      handler = app.outcome(row.intent(), gathering);
+    }
     if (handler == null) {
       var lack = apps.lacks(row.appKey().app(), kind(), handlerName());
       boolean awaitsJars = lack.problem() == GroupReply.Problem.OVERLOADED;
@@ -64,14 +94,40 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
     runner.run(run, this);
   }
 
+  private Gathering gather(JoinPlace own, ServiceAnswer answer, boolean isOfMessage) {
+    companions = chain == null ? List.of() : heldAnswers.take(chain, own);
+    List<GivenOutcome> inHand = new ArrayList<>(companions.size() + 1);
+    for (int i = 0; i < companions.size(); i++) {
+      Slot slot = companions.get(i);
+      int index = Objects.requireNonNull(JoinPlace.of(slot.row())).index();
+      inHand.add(new GivenOutcome(slot.answer(), slot.row().intent().context(), false, index));
+    }
+    inHand.add(new GivenOutcome(answer, row.intent().context(), isOfMessage, own.index()));
+    return new Gathering(row.commandId(), own, inHand);
+  }
+
+  private void putBackCompanions() {
+    if (chain != null) {
+      heldAnswers.putBack(chain, companions);
+    }
+  }
+
+  @Override
+  public final void onNeedsRow(RowRef missing, List<RowRef> keep) {
+    putBackCompanions();
+    await(missing, keep);
+  }
+
   @Override
   public final Object apply(Transaction transaction) {
     return Objects.requireNonNull(handler).apply(transaction);
   }
 
   @Override
-  public final String nameOf(HandlerRun run) {
-    return ActionKeys.nameOfRun(run.secret(), row, isWithdrawn, id());
+  public final UUID nameOf(HandlerRun run) {
+    return join != null && gathering != null && gathering.isWhole()
+        ? ActionKeys.nameOfRun(run.secret(), row, join)
+        : ActionKeys.nameOfRun(run.secret(), row, isWithdrawn, this::id);
   }
 
   @Override
@@ -81,6 +137,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
 
   @Override
   public final void onFailed(Throwable cause) {
+    putBackCompanions();
     failures.failed(row.appKey().app(), handlerName(), cause);
     postpone("the outcome handler " + handlerName() + HandlerFailures.describe(cause));
   }
@@ -94,6 +151,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
     if (chain != null) {
       chain.onHandled();
     }
+    heldAnswers.close(companions);
     close(calls);
   }
 }

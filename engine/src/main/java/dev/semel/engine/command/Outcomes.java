@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purges;
@@ -41,6 +42,7 @@ final class Outcomes {
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
   private final RowHints hints;
+  private final HeldAnswers heldAnswers;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the reads.
   private long readAheadSum;
@@ -69,6 +71,7 @@ final class Outcomes {
     this.settlements = settlements;
     this.failures = failures;
     hints = new RowHints(pending);
+    heldAnswers = new HeldAnswers(outbox);
   }
 
   /** Runs outcomes for as long as some wait, there is room for their decisions, and time. */
@@ -87,7 +90,10 @@ final class Outcomes {
       if (outcome == null) {
         break;
       } else if (outcome.hasHandler()) {
-        run(outcome, new Restarts());
+        JoinPlace join = JoinPlace.of(outcome.row());
+        if (join == null || !heldAnswers.tryHold(outcome, join)) {
+          run(outcome, new Restarts());
+        }
       } else {
         close(outcome);
       }
@@ -135,15 +141,17 @@ final class Outcomes {
     DestinationQueue queue = outbox.queueOf(effect);
     messages.keepUnheard(
         effect.row(),
-        "its key was purged, so no handler heard that call %s to %s %s with HTTP %s%s"
+        "its key was purged, so no handler heard that call %s to %s %s%s%s"
             .formatted(
                 effect.id(),
                 queue.name(),
-                effect.answer().succeeded() ? "succeeded" : "failed",
-                effect.answer().status(),
+                effect.answer().isWithdrawn()
+                    ? "was withdrawn"
+                    : (effect.answer().succeeded() ? "succeeded" : "failed") + " with HTTP " + effect.answer().status(),
                 queue.kind() == DestinationKind.IDEMPOTENCY_KEY
                     ? "; its idempotency key is " + effect.row().idempotencyKey(effect.id())
-                    : ""));
+                    : "",
+                OutcomeRun.besideOrphan(effect.row())));
   }
 
   private void run(AnsweredCall outcome, Restarts restarts) {
@@ -152,7 +160,7 @@ final class Outcomes {
       run.start(runner, apps, twins, outcome.answer(), false, restarts);
       return;
     }
-    if (!outcome.answer().isWithdrawn()) {
+    if (!outcome.answer().isWithdrawn() || JoinPlace.of(outcome.row()) != null) {
       keepUnheard(outbox.effectOf(outcome));
     }
     run.skip();
@@ -163,7 +171,7 @@ final class Outcomes {
     private final Restarts restarts;
 
     OfCall(AnsweredCall outcome, Restarts restarts) {
-      super(outcome.row(), outcome.chain(), failures);
+      super(outcome.row(), outcome.chain(), failures, heldAnswers);
       this.outcome = outcome;
       this.restarts = restarts;
     }
@@ -174,7 +182,7 @@ final class Outcomes {
     }
 
     @Override
-    public void onNeedsRow(RowRef row, List<RowRef> keep) {
+    void await(RowRef row, List<RowRef> keep) {
       OpenEffect effect = outbox.effectOf(outcome);
       outbox.onFetching(effect);
       pending.whenLoaded(row, keep, () -> resume(effect, restarts), null);

@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import java.util.UUID;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
@@ -53,7 +54,7 @@ sealed interface Trigger extends Function<Transaction, Object>, HandlerRun.Namer
     }
 
     @Override
-    default String nameOf(HandlerRun run) {
+    default UUID nameOf(HandlerRun run) {
       throw new UnsupportedOperationException("a query stores no effect");
     }
   }
@@ -93,7 +94,7 @@ sealed interface Trigger extends Function<Transaction, Object>, HandlerRun.Namer
     Lineage rootOf(HandlerRun run);
 
     @Override
-    default String nameOf(HandlerRun run) {
+    default UUID nameOf(HandlerRun run) {
       return ActionKeys.nameOfRun(rootOf(run));
     }
   }

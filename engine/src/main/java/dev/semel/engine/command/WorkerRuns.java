@@ -1,5 +1,7 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.GivenOutcome;
+import dev.semel.api.Outcome;
 import dev.semel.api.Transaction;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
@@ -112,7 +114,7 @@ final class WorkerRuns {
     if (visit.reply instanceof Worker.Unavailable(String why)) {
       throw new NotReady(why);
     } else if (visit.reply instanceof Worker.Ran ran) {
-      if (holds(ran, tx, visit)) {
+      if (holds(ran, task, tx, visit)) {
         return take(ran, task, tx);
       }
       if (ran.read().stream()
@@ -141,16 +143,24 @@ final class WorkerRuns {
     throw new Parked(visit.signal);
   }
 
-  private boolean holds(Worker.Ran ran, Transaction tx, Visit visit) {
+  private boolean holds(Worker.Ran ran, Worker.Task task, Transaction tx, Visit visit) {
     Worker.Question asked = Objects.requireNonNull(visit.question);
     if (asked.nowMillis() == AgreedTime.UNKNOWN && nowMillis() != AgreedTime.UNKNOWN) {
       return false;
+    } else if (!indexesOf(task).equals(indexesOf(asked.task()))) {
+      return false; // More of its join's outcomes have come meanwhile, or have had their own run.
     } else if (asked.task() instanceof Worker.OfQuery && visit.names.containsAll(ran.read())) {
       return true; // It has seen the key as it was at one moment since the request arrived.
     }
     return ran.read().stream().noneMatch(name -> differs(name, tx, visit))
         && ran.asked().stream()
             .allMatch(name -> tx.hasEmitted(name) == asked.emitted().contains(name));
+  }
+
+  private static List<Integer> indexesOf(Worker.Task task) {
+    return task instanceof Worker.OfOutcome(_, GivenOutcome it) && it.with() != null
+        ? it.with().outcomes().stream().map(Outcome::index).toList()
+        : List.of();
   }
 
   /** Whether a record is not as the worker saw it. */

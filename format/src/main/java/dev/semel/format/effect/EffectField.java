@@ -40,6 +40,8 @@ public enum EffectField implements Fields.Field {
   ONCE_NAME(70),
   /** The idempotency key that was derived from that name, if its destination takes one. */
   ONCE_KEY(71),
+  /** Its {@link JoinPlace}. */
+  JOIN(72),
   ;
 
   private final int tag;

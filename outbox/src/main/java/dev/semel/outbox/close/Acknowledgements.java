@@ -129,7 +129,7 @@ public final class Acknowledgements {
 
   /** How many answers the end of the view would lose. */
   public int unlogged() {
-    return unlogged + slots.answered();
+    return unlogged + slots.answered() + slots.held();
   }
 
   /** How many of those it would leave unknown. */
@@ -322,7 +322,7 @@ public final class Acknowledgements {
     table.counts().closed++;
     table.counts().closedSlots++;
     logClosed(slot.sequence(), slot.hasHandler() ? slot.answer() : null);
-    return slots.close();
+    return slots.close(slot);
   }
 
   /** {@code unloggedAnswer} is what a handler has just been given, unless the log has that. */

@@ -1,5 +1,9 @@
 package dev.semel.outbox.effect;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
+import dev.semel.format.effect.JoinPlace;
 /**
  * What the effects of one command share while the primary that ran it has them in memory. An effect
  * that leaves memory or is discarded stays counted, so the count is never too low.
@@ -7,6 +11,14 @@ package dev.semel.outbox.effect;
 public final class LiveChain {
   private int waitingHandlers;
   private boolean hasCountRows;
+
+  /** The slots that have been held for one join, or null. Some may have been promoted since. */
+  private @Nullable List<Slot> held;
+
+  private long heldJoin;
+
+  /** The last join that has had a run, so that its later outcomes gain nothing by waiting. */
+  private long begunJoin = -1;
 
   public int waitingHandlers() {
     return waitingHandlers;
@@ -18,6 +30,30 @@ public final class LiveChain {
 
   public void onHandled() {
     waitingHandlers--;
+  }
+
+  /** Notes that a slot is about to be held, unless it is its join's last or another join waits. */
+  public boolean tryHold(Slot slot, JoinPlace join) {
+    if (join.id() == begunJoin
+        || (held == null ? 0 : held.size()) + 1 == join.size()
+        || (held != null && heldJoin != join.id())) {
+      return false;
+    }
+    held = held == null ? new ArrayList<>(join.size() - 1) : held;
+    heldJoin = join.id();
+    return held.add(slot);
+  }
+
+  /** Forgets the slots that are held for a join, and returns them. */
+  public List<Slot> takeHeld(JoinPlace join) {
+    begunJoin = join.id();
+    List<Slot> slots = held;
+    if (slots == null || heldJoin != join.id()) {
+      return List.of();
+    }
+    held = null;
+    slots.removeIf(slot -> !slot.isHeld);
+    return slots;
   }
 
   public void onCountRowWritten() {

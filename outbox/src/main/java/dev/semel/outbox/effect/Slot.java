@@ -27,6 +27,12 @@ public final class Slot implements AnsweredCall {
   @Nullable ServiceAnswer answer;
   long answeredNanos;
 
+  /** Whether a run has it. */
+  boolean isTaken;
+
+  /** Whether it is answered, and waits for the other outcomes of its join. */
+  boolean isHeld;
+
   public Slot(
       SlotRun run,
       int destination,

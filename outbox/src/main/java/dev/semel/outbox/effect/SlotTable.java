@@ -38,10 +38,11 @@ public final class SlotTable {
   /** The answered slots whose handlers have not been given them, oldest first. */
   private final ArrayDeque<Slot> waiting = new ArrayDeque<>();
 
-  private @Nullable Slot taken;
   private @Nullable Door door;
   private int unsent;
   private int sending;
+  private int taken;
+  private int held;
 
   /** Runs are sent in order, so this tells a sent slot without a look at its run. */
   private long sentThrough;
@@ -64,7 +65,12 @@ public final class SlotTable {
   }
 
   public int answered() {
-    return waiting.size() + (taken == null ? 0 : 1);
+    return waiting.size() + taken;
+  }
+
+  /** These wait for other calls, so they are not among the {@link #answered}. */
+  public int held() {
+    return held;
   }
 
   public @Nullable Slot get(long sequence) {
@@ -139,24 +145,47 @@ public final class SlotTable {
     return waiting;
   }
 
-  /** The next answered slot. The caller must close or promote it before it takes another. */
+  /** The next answered slot. The caller must close, hold or promote it before it takes another. */
   public @Nullable Slot take() {
-    Invariant.check(taken == null, "one handler runs at a time");
-    taken = waiting.poll();
-    return taken;
+    Invariant.check(taken == 0, "one handler runs at a time");
+    Slot slot = waiting.poll();
+    if (slot != null) {
+      slot.isTaken = true;
+      taken++;
+    }
+    return slot;
   }
 
-  /** Whether this is the slot that {@link #take} gave, and is still no whole effect. */
-  @SuppressWarnings("ReferenceEquality")
-  public boolean isTaken(AnsweredCall outcome) {
-    return outcome == taken;
+  /** Sets a taken slot aside, until {@link #takeHeld} or a promotion. */
+  public void hold(Slot slot) {
+    release(slot);
+    slot.isHeld = true;
+    held++;
   }
 
-  /** Drops the taken slot, and returns whether a client may wait for the command that it ends. */
-  public boolean close() {
-    Slot slot = requireNonNull(taken);
-    taken = null;
+  public void takeHeld(Slot slot) {
+    Invariant.check(slot.isHeld, "an answer goes to one run");
+    slot.isHeld = false;
+    held--;
+    slot.isTaken = true;
+    taken++;
+  }
+
+  /** Whether a run has this slot, and it is still no whole effect. */
+  public boolean isTaken(Slot slot) {
+    return slot.isTaken;
+  }
+
+  /** Drops a taken slot, and returns whether a client may wait for the command that it ends. */
+  public boolean close(Slot slot) {
+    release(slot);
     return remove(slot);
+  }
+
+  private void release(Slot slot) {
+    Invariant.check(slot.isTaken, "only its run lets go of a slot");
+    slot.isTaken = false;
+    taken--;
   }
 
   /** Makes a whole effect of this sequence if it is a slot, and of any that wait beside it. */
@@ -170,11 +199,16 @@ public final class SlotTable {
       sending--;
       remove(slot);
       requireNonNull(door).onSending(slot);
-    } else if (isTaken(slot)) {
-      close();
+    } else if (slot.isTaken) {
+      close(slot);
       requireNonNull(door).onAnswered(slot, true);
+    } else if (slot.isHeld) {
+      slot.isHeld = false;
+      held--;
+      remove(slot);
+      requireNonNull(door).onAnswered(slot, false);
     } else {
-      promoteAnswered();
+      promoteWaiting();
     }
   }
 
@@ -199,8 +233,19 @@ public final class SlotTable {
     }
   }
 
-  /** Leaves out the one that is taken. */
+  /** Leaves out those that are taken. */
   public void promoteAnswered() {
+    promoteHeld(_ -> true);
+    promoteWaiting();
+  }
+
+  public void promoteHeld(Predicate<Slot> isPicked) {
+    if (held > 0) {
+      promote(slot -> slot.isHeld && isPicked.test(slot));
+    }
+  }
+
+  private void promoteWaiting() {
     for (Slot slot; (slot = waiting.poll()) != null; ) {
       remove(slot);
       requireNonNull(door).onAnswered(slot, false);

@@ -1,5 +1,6 @@
 package dev.semel.primary.request;
 
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.api.ReservedNames;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectId;
@@ -197,7 +198,7 @@ public sealed interface GroupRequest {
   record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {
     /** Why this effect's pending outcome cannot be dropped; or null. */
     public static @Nullable String whyNot(EffectRow effect) {
-      return ReservedNames.isOfLibrary(effect.intent().handler())
+      return ReservedNames.isOfLibrary(effect.intent().handler()) || JoinPlace.of(effect) != null
           ? "a flow would wait for it for good; deploy a handler that takes it, or purge its key"
           : null;
     }

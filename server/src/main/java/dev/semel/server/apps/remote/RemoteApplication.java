@@ -1,5 +1,6 @@
 package dev.semel.server.apps.remote;
 
+import dev.semel.app.GivenOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -36,7 +37,12 @@ public final class RemoteApplication implements Worker {
       @Nullable String origin,
       @Nullable Long now,
       Map<String, Verbatim> records,
-      @Nullable List<String> emitted) {}
+      @Nullable List<String> emitted,
+      @Nullable Joined joined) {}
+
+  record Joined(boolean isWhole, List<Member> outcomes) {}
+
+  record Member(int index, String context, Object outcome) {}
 
   private final String name;
   private final RemoteSettings.@Nullable Reach reach;
@@ -118,7 +124,18 @@ public final class RemoteApplication implements Worker {
         question.origin(),
         now,
         records,
-        question.emitted().isEmpty() ? null : question.emitted());
+        question.emitted().isEmpty() ? null : question.emitted(),
+        joinedIn(question.task()));
+  }
+
+  private static @Nullable Joined joinedIn(Task task) {
+    return task instanceof OfOutcome(_, GivenOutcome last) && last.with() != null
+        ? new Joined(
+            last.with().isWhole(),
+            last.with().outcomes().stream()
+                .map(it -> new Member(it.index(), it.context(), OutcomeReport.showing(it)))
+                .toList())
+        : null;
   }
 
   private static Verbatim jsonOf(String record, byte[] value) {

@@ -44,7 +44,9 @@ record WorkerTransact(
       @Nullable Message send,
       @Nullable String handler,
       @Nullable String context,
-      @Nullable String origin) {
+      @Nullable String origin,
+      @Nullable Integer joins,
+      @Nullable Boolean waitsForAll) {
     Emitted {
       require((call == null) != (send == null), "an effect has either a call or a send");
       require(context == null || handler != null, "an effect with a context needs a handler");
@@ -117,11 +119,27 @@ record WorkerTransact(
                     timer.input.bytes()));
     orNone(check).forEach(emitted -> tx.check(emitted.effect()));
     orNone(cancel).forEach(tx::cancel);
-    for (Emitted emitted : orNone(effects)) {
-      if (emitted.origin != null) {
-        tx.actFor(emitted.origin);
+    emitTo(tx, orNone(effects));
+  }
+
+  private static void emitTo(Transaction tx, List<Emitted> all) {
+    for (int next = 0; next < all.size(); ) {
+      Emitted first = all.get(next);
+      if (first.joins == null) {
+        if (first.origin != null) {
+          tx.actFor(first.origin);
+        }
+        tx.emit(first.effect());
+        next++;
+      } else {
+        require(
+            first.joins > 0 && first.joins <= all.size() - next,
+            "joins counts its own effect and those that follow it");
+        tx.emitJoined(
+            all.subList(next, next + first.joins).stream().map(Emitted::effect).toList(),
+            Boolean.TRUE.equals(first.waitsForAll));
+        next += first.joins;
       }
-      tx.emit(emitted.effect());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.semel.simulator.restore;
 
+import dev.semel.simulator.world.Prng;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * An application whose commands, timers, messages and outcome handlers race to emit each action
  * under its once name. It keeps no record of them, and checks what the providers see.
  */
-final class OnceApp implements Application, Checker {
+final class OnceApp implements RacingApp {
   static final String NAME = "once";
 
   // Each command takes an action's index.
@@ -43,6 +44,9 @@ final class OnceApp implements Application, Checker {
   static final String SEND = "send";
   static final String CANCEL = "cancel";
   static final String PURGE = "purge";
+
+  private static final List<String> OWNERS = List.of("a", "b", "c", "d", "e", "f");
+  private static final List<String> COMMANDS = List.of(EMIT, EMIT, SCHEDULE, CHAIN, SEND, CANCEL);
 
   // The outcome handlers.
   private static final String CHAINED = "chained";
@@ -85,21 +89,32 @@ final class OnceApp implements Application, Checker {
     this.providers = providers;
   }
 
-  /** Returns the new action's index. Different owners use the same names. */
-  int addAction(String owner) {
+  @Override
+  public void load(Client client) {
+    Prng prng = world.prng();
+    if (actions.isEmpty() || prng.chance(0.6)) {
+      addAction(prng.pick(OWNERS));
+    }
+    int count = actions.size();
+    for (int racers = prng.between(1, 4); racers > 0; racers--) {
+      int index =
+          prng.chance(0.7) ? count - 1 - prng.nextInt(Math.min(count, 3)) : prng.nextInt(count);
+      String command = prng.chance(0.01) ? PURGE : prng.pick(COMMANDS);
+      client.ask(command.equals(SEND) ? prng.pick(OWNERS) : actions.get(index).owner, command, index);
+    }
+  }
+
+  /** Different owners use the same names. */
+  private void addAction(String owner) {
     long earlier = actions.stream().filter(it -> it.owner.equals(owner)).count();
     Action action = new Action(owner, "action-" + earlier, newCall());
     actions.add(action);
     byIntent.put(action.call.number(), action);
-    return actions.size() - 1;
   }
 
-  boolean hasSentAny() {
+  @Override
+  public boolean hasSentAny() {
     return actions.stream().anyMatch(it -> !it.sent.isEmpty());
-  }
-
-  String ownerOf(int index) {
-    return actions.get(index).owner;
   }
 
   @Override

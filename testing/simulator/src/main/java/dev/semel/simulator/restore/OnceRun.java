@@ -1,5 +1,6 @@
 package dev.semel.simulator.restore;
 
+import dev.semel.primary.report.MessageCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.KeyGroups;
@@ -29,19 +30,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link OnceApp} under faults, and restores it up to twice, to the end or to any time. Its
+ * Runs a {@link OnceApp} or a {@link FlowApp} under faults, and restores it up to twice, to the end or to any time. Its
  * clients go on asking for the actions that a restore has dropped. No operator repeats a call.
  */
 public final class OnceRun {
-  private static final List<String> OWNERS = List.of("a", "b", "c", "d", "e", "f");
-  private static final List<String> COMMANDS =
-      List.of(
-          OnceApp.EMIT,
-          OnceApp.EMIT,
-          OnceApp.SCHEDULE,
-          OnceApp.CHAIN,
-          OnceApp.SEND,
-          OnceApp.CANCEL);
   private static final int MOST_POLLS = 1800;
 
   private final World world;
@@ -52,20 +44,29 @@ public final class OnceRun {
   private final FakeArchive archive;
   private final Mishaps mishaps;
   private final RestoreTool tool;
-  private final OnceApp app;
+  private final RacingApp app;
   private final boolean inWorker;
   private final boolean stableNames;
   private Cluster cluster;
   private String historyName = Cluster.FIRST_HISTORY;
   private Releases releases;
-  private int actions;
   private int commands;
 
   public OnceRun(World world) {
+    this(world, false);
+  }
+
+  /** A run of joins and sagas. Their calls wait as slots only where limits are ample. */
+  public static OnceRun ofFlows(World world) {
+    return new OnceRun(world, true);
+  }
+
+  private OnceRun(World world, boolean ofFlows) {
     this.world = world;
     prng = world.prng();
     history = new History(world);
-    shape = ClusterShape.draw(prng);
+    ClusterShape drawn = ClusterShape.draw(prng);
+    shape = ofFlows && prng.chance(0.7) ? drawn.withAmpleLimits() : drawn;
     inWorker = prng.chance(0.3);
     stableNames = prng.nextBoolean();
     Catalogues catalogues = new Catalogues();
@@ -73,7 +74,7 @@ public final class OnceRun {
     archive = new FakeArchive(world, true, RestoreRun.RETENTION);
     mishaps = new Mishaps(world, archive, services);
     tool = new RestoreTool(world, archive, shape);
-    app = new OnceApp(world, history, catalogues.intents(), shape.providers());
+    app = ofFlows ? new FlowApp(world, history, catalogues.intents(), shape.providers()) : new OnceApp(world, history, catalogues.intents(), shape.providers());
     history.add(app);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     releases = start();
@@ -91,6 +92,11 @@ public final class OnceRun {
       load();
     }
     await("a call with a once name closes or becomes unknown", this::isSettled);
+    history.runFor(5 * World.SECOND); // A command may still have been on its way.
+    if (isSettled() && hasNothingOpen()) {
+      app.inspect(this::ask);
+    }
+    history.runFor(World.SECOND);
   }
 
   private Releases start() {
@@ -104,26 +110,16 @@ public final class OnceRun {
       if (prng.nextBoolean()) {
         mishaps.mayStrike(cluster, true);
       }
-      if (actions == 0 || prng.chance(0.6)) {
-        actions = app.addAction(prng.pick(OWNERS)) + 1;
-      }
-      for (int racers = prng.between(1, 4); racers > 0; racers--) {
-        ask(
-            prng.chance(0.7)
-                ? actions - 1 - prng.nextInt(Math.min(actions, 3))
-                : prng.nextInt(actions));
-      }
+      app.load(this::ask);
       poll();
     }
   }
 
-  private void ask(int action) {
-    String command = prng.chance(0.01) ? OnceApp.PURGE : prng.pick(COMMANDS);
-    String key = command.equals(OnceApp.SEND) ? prng.pick(OWNERS) : app.ownerOf(action);
-    byte[] body = Integer.toString(action).getBytes(UTF_8);
+  private void ask(String key, String command, int input) {
+    byte[] body = Integer.toString(input).getBytes(UTF_8);
     cluster.askPrimaries(
         KeyGroups.groupOf(key, shape.groups()),
-        new GroupRequest.Command(OnceApp.NAME, key, command, "c" + commands++, body, 0),
+        new GroupRequest.Command(app.name(), key, command, "c" + commands++, body, 0),
         _ -> {});
   }
 
@@ -186,12 +182,23 @@ public final class OnceRun {
     }
   }
 
+  private List<PrimaryReport> reports() {
+    return cluster.machines().stream()
+        .flatMap(machine -> Cluster.statusOf(machine).stream())
+        .flatMap(group -> Stream.ofNullable(group.report()))
+        .toList();
+  }
+
+  private boolean hasNothingOpen() {
+    return reports().stream()
+        .allMatch(
+            report ->
+                report.messages().equals(MessageCounts.NONE)
+                    && report.destinations().stream().allMatch(it -> it.open() == 0));
+  }
+
   private boolean isSettled() {
-    List<PrimaryReport> reports =
-        cluster.machines().stream()
-            .flatMap(machine -> Cluster.statusOf(machine).stream())
-            .flatMap(group -> Stream.ofNullable(group.report()))
-            .toList();
+    List<PrimaryReport> reports = reports();
     return mishaps.areOver()
         && reports.size() == shape.groups()
         && reports.stream().allMatch(report -> report.pendingOutcomes() == 0)

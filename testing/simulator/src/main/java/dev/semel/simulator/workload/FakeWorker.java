@@ -121,7 +121,9 @@ public final class FakeWorker implements Worker {
     final Set<String> read = new LinkedHashSet<>();
     final Set<String> asked = new LinkedHashSet<>();
     final List<Consumer<Transaction>> changes = new ArrayList<>();
+    private final Map<String, @Nullable Object> written = new HashMap<>();
     private final Question question;
+    private int origins;
 
     Recorder(Question question) {
       this.question = question;
@@ -141,13 +143,21 @@ public final class FakeWorker implements Worker {
           asked.add((String) arguments[0]);
           yield question.emitted().contains((String) arguments[0]);
         }
+        case "toJson" -> Codecs.writeMessage(arguments[0]);
+        case "newOrigin" -> question.origin() + "." + origins++;
         case "get" -> {
           read.add((String) arguments[0]);
+          if (written.containsKey((String) arguments[0])) {
+            yield Optional.ofNullable(written.get((String) arguments[0]));
+          }
           Class<?> type = (Class<?>) arguments[1];
           yield Optional.ofNullable(question.records().get((String) arguments[0]))
               .map(value -> type == byte[].class ? value : Codecs.read(value, type).value());
         }
         default -> {
+          if (method.getName().equals("put") || method.getName().equals("delete")) {
+            written.put((String) arguments[0], arguments.length > 1 ? arguments[1] : null);
+          }
           changes.add(real -> repeat(method, real, arguments));
           yield null;
         }
