@@ -37,6 +37,7 @@
     <module>testing/simulator</module>
     <module>examples/larkfield</module>
     <module>examples/larkfield-plain</module>
+    <module>examples/larkfield-joined</module>
     <module>testing/lab</module>
   </modules>
 

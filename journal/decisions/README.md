@@ -80,6 +80,7 @@
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
+| [One handler for several calls' outcomes](effects/joins.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
 | [One owner of a call's fate](effects/call-rules.md) | in force |
 | [Only a fresh answer says that a time has not passed](effects/fresh-clocks.md) | in force |

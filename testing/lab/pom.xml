@@ -46,6 +46,19 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>dev.semel</groupId>
+      <artifactId>semel-larkfield-joined</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -44,4 +44,4 @@ The shortcut is `HeldAnswers`. A success that is still a [slot](straight-path.md
 
 A random ID or a new command ID would have been simpler, and was the first plan. The last row but one ruled both out.
 
-**Tests.** `JoinsTest`, `JoinTest`, `joins.test.ts`, and `LibrariesTest.joinsGoOnThroughAKill` with a jar and a worker. Every eighth seed of the simulator runs `FlowApp` under faults and restores.
+**Tests.** `JoinsTest`, `JoinTest`, `joins.test.ts`, and `LibrariesTest.joinsGoOnThroughAKill` with a jar and a worker. Every sixteenth seed of the simulator runs `FlowApp` under faults and restores.

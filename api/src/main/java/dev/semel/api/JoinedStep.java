@@ -1,6 +1,7 @@
 package dev.semel.api;
 
 import java.util.Map;
+
 /**
  * The outcome of a saga's step in a join, whose effect's context also holds the step's name and the
  * origin of its undo. Which run stores that undo depends on timing, so its origin is drawn when the

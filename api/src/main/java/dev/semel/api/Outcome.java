@@ -3,6 +3,7 @@ package dev.semel.api;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+
 /** A destination's final answer to an effect. A timeout or a "try again" is never an outcome. */
 public interface Outcome {
   /**

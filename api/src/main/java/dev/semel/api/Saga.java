@@ -1,9 +1,9 @@
 package dev.semel.api;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -77,7 +77,8 @@ public final class Saga {
     private Progress count(Transaction tx, Progress it, Outcome outcome, String origin) {
       int done = it.done;
       if (outcome.succeeded()) {
-        tx.put(name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName, origin));
+        tx.put(
+            name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName, origin));
       }
       return new Progress(stillOpen(it), done, it.isUndoing, it.refused);
     }

@@ -1,8 +1,8 @@
 package dev.semel.api;
 
-import java.util.List;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /** One key's records, and the changes that a handler decides on. They all commit, or none does. */

@@ -1,9 +1,9 @@
 package dev.semel.app;
 
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.JoinPlace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package dev.semel.app;
 
-import dev.semel.format.effect.JoinPlace;
 import static dev.semel.app.ConfinedRun.utf8Length;
 
 import dev.semel.api.Effect;
@@ -8,6 +7,7 @@ import dev.semel.app.Decision.Emitted;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.Shape;
 import dev.semel.format.effect.Terms;
 import java.time.Instant;
@@ -39,7 +39,8 @@ final class EmittedEffects {
     nextOrigin = origin;
   }
 
-  void add(Effect effect, byte[] json, @Nullable Shape shape, String key, @Nullable JoinPlace join) {
+  void add(
+      Effect effect, byte[] json, @Nullable Shape shape, String key, @Nullable JoinPlace join) {
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
     if (emitted.size() == most) {
       throw run.violated(new OverLimit("a handler may emit at most " + most + " effects"));
@@ -57,7 +58,8 @@ final class EmittedEffects {
             + intent.body().length);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
     run.spend(target == null ? 0 : target.prefix().length);
-    emitted.add(new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin, join));
+    emitted.add(
+        new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin, join));
     nextOrigin = null;
   }
 

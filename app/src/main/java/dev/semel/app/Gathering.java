@@ -1,6 +1,5 @@
 package dev.semel.app;
 
-import java.util.Map;
 import dev.semel.api.Outcome;
 import dev.semel.api.Transaction;
 import dev.semel.format.effect.JoinPlace;
@@ -8,12 +7,12 @@ import dev.semel.format.effect.ServiceAnswer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The start of one run for a join's outcomes. It keeps them in records of their key until the
- * handler is due, so they last through whatever records do. See
- * journal/decisions/effects/joins.md.
+ * handler is due, so they last through whatever records do. See journal/decisions/effects/joins.md.
  */
 public final class Gathering {
   /**
@@ -90,7 +89,8 @@ public final class Gathering {
     for (int index : before.kept) {
       Kept it = tx.get(name + "/" + index, Kept.class).orElseThrow();
       tx.delete(name + "/" + index);
-      ServiceAnswer answer = new ServiceAnswer(it.succeeded, it.status, it.body, it.truncated, it.headers);
+      ServiceAnswer answer =
+          new ServiceAnswer(it.succeeded, it.status, it.body, it.truncated, it.headers);
       due.add(new GivenOutcome(answer, it.context, it.isReply, index));
     }
     if (open > 0) {
@@ -104,6 +104,12 @@ public final class Gathering {
   private static Kept keep(GivenOutcome outcome) {
     ServiceAnswer it = outcome.answer();
     return new Kept(
-        it.succeeded(), it.status(), it.body(), it.truncated(), it.headers(), outcome.context(), outcome.isReply());
+        it.succeeded(),
+        it.status(),
+        it.body(),
+        it.truncated(),
+        it.headers(),
+        outcome.context(),
+        outcome.isReply());
   }
 }

@@ -1,10 +1,10 @@
 package dev.semel.app;
 
-import java.util.Map;
 import dev.semel.api.Outcome;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.effect.ServiceAnswer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.semel.app;
 
-import dev.semel.format.effect.JoinPlace;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Cause;
@@ -15,6 +14,7 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.Shape;
 import java.time.Duration;
 import java.time.Instant;

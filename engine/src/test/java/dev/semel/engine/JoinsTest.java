@@ -1,8 +1,8 @@
 package dev.semel.engine;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Outcome;
@@ -201,10 +201,14 @@ class JoinsTest extends RestoreFixture {
             note(tx, outcome);
           } else {
             int millis = Integer.parseInt(outcome.context());
-            join(tx, List.of(call(millis), call(millis + 3000), call(millis + 3001)).subList(0, millis / 100 + 1));
+            join(
+                tx,
+                List.of(call(millis), call(millis + 3000), call(millis + 3001))
+                    .subList(0, millis / 100 + 1));
           }
         };
-    app.run(tx -> Stream.of("100", "200").forEach(it -> tx.emit(call(0).then(Scripted.OUTCOME, it))));
+    app.run(
+        tx -> Stream.of("100", "200").forEach(it -> tx.emit(call(0).then(Scripted.OUTCOME, it))));
     group.runSeconds(10);
 
     assertThat(heard()).isEqualTo("whole 0:200 1:200;whole 0:200 1:200 2:200;");
@@ -213,8 +217,7 @@ class JoinsTest extends RestoreFixture {
 
   @Test
   void aWorkerIsAskedAgainIfAnotherOutcomeHasBeenKeptMeanwhile() {
-    app.run(
-        tx -> join(tx, List.of(call(1).notAfter(Instant.EPOCH), call(2000), call(3000))));
+    app.run(tx -> join(tx, List.of(call(1).notAfter(Instant.EPOCH), call(2000), call(3000))));
     HeldWorker worker = new HeldWorker("shop");
     group.applications = List.of(worker);
     group.newView(/* uncommittedEntriesKept= */ 0);
@@ -222,7 +225,8 @@ class JoinsTest extends RestoreFixture {
     List<Integer> taken = new ArrayList<>();
     while (!worker.asked.isEmpty()) {
       HeldWorker.Asked next = worker.asked.remove();
-      List<Outcome> given = ((Worker.OfOutcome) next.question().task()).outcome().joined().outcomes();
+      List<Outcome> given =
+          ((Worker.OfOutcome) next.question().task()).outcome().joined().outcomes();
       next.ran(List.of(), _ -> taken.addAll(given.stream().map(Outcome::index).toList()));
       group.runSeconds(1);
     }

@@ -674,7 +674,8 @@ public final class DestinationQueue {
    */
   private void logLateAnswers(long nowNanos) {
     boolean full = table.memory().isFull();
-    if (slots.held() > 0 && (full || Math.abs(nowNanos - heldCheckedNanos) >= SLOT_PATIENCE_NANOS / 4)) {
+    if (slots.held() > 0
+        && (full || Math.abs(nowNanos - heldCheckedNanos) >= SLOT_PATIENCE_NANOS / 4)) {
       heldCheckedNanos = nowNanos;
       slots.promoteHeld(it -> full || nowNanos - it.answeredNanos() >= SLOT_PATIENCE_NANOS * 3 / 4);
     }

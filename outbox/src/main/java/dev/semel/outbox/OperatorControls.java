@@ -1,6 +1,5 @@
 package dev.semel.outbox;
 
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallRules.Objection;

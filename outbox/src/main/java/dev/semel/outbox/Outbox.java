@@ -1,6 +1,5 @@
 package dev.semel.outbox;
 
-import dev.semel.outbox.effect.SlotTable;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
@@ -12,6 +11,7 @@ import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Slot;
+import dev.semel.outbox.effect.SlotTable;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.RateBroker;
 import dev.semel.outbox.send.EndedCalls;

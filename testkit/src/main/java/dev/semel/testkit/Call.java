@@ -25,6 +25,7 @@ public final class Call {
   final Chain chain;
 
   private final Map<String, String> answerHeaders = new HashMap<>();
+
   /** The number of the decision that has emitted it. */
   final long decision;
 

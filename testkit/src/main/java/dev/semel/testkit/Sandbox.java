@@ -1,8 +1,5 @@
 package dev.semel.testkit;
 
-import dev.semel.app.GivenOutcome;
-import dev.semel.app.Gathering;
-import dev.semel.format.effect.JoinPlace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -11,12 +8,15 @@ import dev.semel.api.ReservedNames;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
+import dev.semel.app.Gathering;
+import dev.semel.app.GivenOutcome;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
 import dev.semel.app.MessageRules;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.ServiceAnswer;
 import java.time.Duration;
 import java.time.Instant;

@@ -61,9 +61,13 @@ class JoinTest implements Application {
               eager.emit(tx, List.of(bank("/2"), bank("/3")), "b");
             }
             case "many" -> eager.emit(tx, Collections.nCopies(33, bank("/0")));
-            case "half" -> assertThatThrownBy(() -> eager.emit(tx, List.of(bank("/0"), Effect.call("nowhere", "", 0))));
+            case "half" ->
+                assertThatThrownBy(
+                    () -> eager.emit(tx, List.of(bank("/0"), Effect.call("nowhere", "", 0))));
             case "steps" ->
-                steps.start(tx, IntStream.range(0, 3).mapToObj(i -> step.with(THREE.get(i), "s" + i)).toList());
+                steps.start(
+                    tx,
+                    IntStream.range(0, 3).mapToObj(i -> step.with(THREE.get(i), "s" + i)).toList());
             default -> saga.undo(tx);
           }
           return 0;
@@ -83,7 +87,7 @@ class JoinTest implements Application {
   @Test
   void anOutcomeThatHasWaitedKeepsItsHeaders() {
     run("steps");
-    box.call("bank", "/1").withHeader("location", "/here").succeed();
+    box.call("bank", "/1").withAnswerHeader("location", "/here").succeed();
     assertThat(answer("/0", "/2")).contains("s11:200/here");
   }
 
@@ -168,7 +172,13 @@ class JoinTest implements Application {
   private static void note(Transaction tx, String what, List<Outcome> outcomes) {
     String line =
         outcomes.stream()
-            .map(it -> it.context() + it.index() + ":" + it.status() + it.headers().getOrDefault("location", ""))
+            .map(
+                it ->
+                    it.context()
+                        + it.index()
+                        + ":"
+                        + it.status()
+                        + it.headers().getOrDefault("location", ""))
             .collect(joining(" ", what + " ", ";"));
     tx.put("heard", tx.get("heard", String.class).orElse("") + line);
   }

@@ -1,11 +1,10 @@
 package dev.semel.cli.testing;
 
 import static java.util.stream.Collectors.joining;
-import java.util.List;
-import dev.semel.api.Transaction;
-import dev.semel.api.Join;
+
 import dev.semel.api.Application;
 import dev.semel.api.Effect;
+import dev.semel.api.Join;
 import dev.semel.api.Registry;
 import dev.semel.api.Saga;
 import dev.semel.api.Schedule;
@@ -15,8 +14,10 @@ import dev.semel.api.Settings;
 import dev.semel.api.Signal;
 import dev.semel.api.State;
 import dev.semel.api.Tracking;
+import dev.semel.api.Transaction;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Set;
 
 /** Uses the libraries on the API. {@code typescript/test/bazaar.ts} does the same as a worker. */
@@ -103,7 +104,12 @@ public final class Bazaar implements Application {
             registry,
             "quotes",
             (tx, all) ->
-                tx.emit(bus(tx, all.stream().map(it -> it.context() + it.index() + "-" + it.status()).collect(joining("/", "/quoted/", "")))));
+                tx.emit(
+                    bus(
+                        tx,
+                        all.stream()
+                            .map(it -> it.context() + it.index() + "-" + it.status())
+                            .collect(joining("/", "/quoted/", "")))));
     registry.command(
         "quote",
         byte[].class,

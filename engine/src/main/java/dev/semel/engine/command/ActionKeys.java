@@ -1,7 +1,5 @@
 package dev.semel.engine.command;
 
-import java.util.function.Supplier;
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.RunOrigin;
@@ -14,6 +12,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.OnceName;
 import dev.semel.format.timer.StoredTimer;
@@ -27,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package dev.semel.engine.command;
 
-import java.util.UUID;
-import dev.semel.format.effect.JoinPlace;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Refusal;
@@ -26,6 +24,7 @@ import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.Shape;
 import dev.semel.outbox.DestinationQueue;
@@ -38,6 +37,7 @@ import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

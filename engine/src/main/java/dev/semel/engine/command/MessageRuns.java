@@ -1,6 +1,5 @@
 package dev.semel.engine.command;
 
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
@@ -15,6 +14,7 @@ import dev.semel.engine.message.Notice;
 import dev.semel.engine.message.OpenMessage;
 import dev.semel.engine.purge.Purges;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.Outbox;

@@ -1,22 +1,22 @@
 package dev.semel.engine.command;
 
-import java.util.UUID;
-import java.util.ArrayList;
-import dev.semel.primary.state.RowRef;
-import dev.semel.outbox.effect.Slot;
-import dev.semel.app.GivenOutcome;
-import dev.semel.app.Gathering;
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.api.Transaction;
+import dev.semel.app.Gathering;
+import dev.semel.app.GivenOutcome;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
 import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.LiveChain;
+import dev.semel.outbox.effect.Slot;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.state.RowRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,8 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   private List<Slot> companions = List.of();
   private @Nullable Gathering gathering;
 
-  OutcomeRun(EffectRow row, @Nullable LiveChain chain, HandlerFailures failures, HeldAnswers heldAnswers) {
+  OutcomeRun(
+      EffectRow row, @Nullable LiveChain chain, HandlerFailures failures, HeldAnswers heldAnswers) {
     this.row = row;
     this.chain = chain;
     this.failures = failures;
@@ -54,7 +55,9 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   /** Closes the effect in the entry that has its handler's decision, which emitted these calls. */
   abstract void close(List<EmittedCall> calls);
 
-  /** What an operator must know of an orphan besides its own answer, since its key's records went. */
+  /**
+   * What an operator must know of an orphan besides its own answer, since its key's records went.
+   */
   static String besideOrphan(EffectRow orphan) {
     return JoinPlace.of(orphan) == null
         ? ""

@@ -1,11 +1,11 @@
 package dev.semel.engine.command;
 
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purges;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.OnceName;
 import dev.semel.outbox.DestinationQueue;
@@ -147,7 +147,9 @@ final class Outcomes {
                 queue.name(),
                 effect.answer().isWithdrawn()
                     ? "was withdrawn"
-                    : (effect.answer().succeeded() ? "succeeded" : "failed") + " with HTTP " + effect.answer().status(),
+                    : (effect.answer().succeeded() ? "succeeded" : "failed")
+                        + " with HTTP "
+                        + effect.answer().status(),
                 queue.kind() == DestinationKind.IDEMPOTENCY_KEY
                     ? "; its idempotency key is " + effect.row().idempotencyKey(effect.id())
                     : "",

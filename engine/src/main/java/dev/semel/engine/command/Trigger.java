@@ -1,6 +1,5 @@
 package dev.semel.engine.command;
 
-import java.util.UUID;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
@@ -8,6 +7,7 @@ import dev.semel.app.json.MalformedInput;
 import dev.semel.format.effect.Lineage;
 import dev.semel.primary.state.RowRef;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

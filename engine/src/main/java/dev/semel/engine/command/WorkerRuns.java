@@ -1,8 +1,8 @@
 package dev.semel.engine.command;
 
-import dev.semel.app.GivenOutcome;
 import dev.semel.api.Outcome;
 import dev.semel.api.Transaction;
+import dev.semel.app.GivenOutcome;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.outbox.Outbox;

@@ -1,6 +1,5 @@
 package dev.semel.engine.message;
 
-import dev.semel.format.effect.JoinPlace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 

@@ -1,9 +1,10 @@
 package dev.semel.outbox.effect;
 
-import org.jspecify.annotations.Nullable;
+import dev.semel.format.effect.JoinPlace;
 import java.util.ArrayList;
 import java.util.List;
-import dev.semel.format.effect.JoinPlace;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the effects of one command share while the primary that ran it has them in memory. An effect
  * that leaves memory or is discarded stays counted, so the count is never too low.

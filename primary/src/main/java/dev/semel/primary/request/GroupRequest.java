@@ -1,10 +1,10 @@
 package dev.semel.primary.request;
 
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.api.ReservedNames;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;

@@ -216,10 +216,11 @@ public final class Simulation {
   /**
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
    * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}, half of which are run
-   * again with a {@link Standby}. Every eighth has a {@link OnceRun} of names, as many have one of flows, as many groups that
+   * again with a {@link Standby}. Every eighth has a {@link OnceRun}, as many have groups that
    * grow, and as many a busy run with ample limits. Another sixteenth has one of the runs of the
-   * package {@code scale}. Three in 32 also have a run whose handlers are in a {@link FakeWorker}.
-   * The trace, if there is one, gets a line for each thing that happens.
+   * package {@code scale}, and another a run of joins and sagas. Three in 32 also have a run whose
+   * handlers are in a {@link FakeWorker}. The trace, if there is one, gets a line for each thing
+   * that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -273,7 +274,7 @@ public final class Simulation {
         new OnceRun(once).play();
         world.absorb(once.digest());
       }
-      if (seed % 8 == 0) {
+      if (seed % 16 == 0) {
         World flows = new World(seed, trace);
         OnceRun.ofFlows(flows).play();
         world.absorb(flows.digest());

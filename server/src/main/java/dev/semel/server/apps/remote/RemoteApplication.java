@@ -1,9 +1,9 @@
 package dev.semel.server.apps.remote;
 
-import dev.semel.app.GivenOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.semel.app.GivenOutcome;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.app.json.MalformedInput;

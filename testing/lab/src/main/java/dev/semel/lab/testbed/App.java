@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Which of the two Larkfields the nodes run. They load either from a jar, as they do a user's. */
+/** Which Larkfield the nodes run. They load each from a jar, as they do a user's. */
 public enum App {
   /** The one that is written as a user would write it. */
   PLAIN("larkfield-plain"),
+  /** The plain one, with a join for each pair of its steps. */
+  JOINED("larkfield-joined"),
   /** The one that writes its JSON and its records by hand. */
   TUNED("larkfield");
 
-  /** The launcher sets this to the folder in which it has built both. */
+  /** The launcher sets this to the folder in which it has built them. */
   private static final String EXAMPLES_PROPERTY = "larkfield.examples";
 
   private final String module;

@@ -32,7 +32,8 @@ public final class Setup {
   @Option(
       names = "--app",
       paramLabel = "WHICH",
-      description = "Which jar of Larkfield: plain, as a user would write it, or tuned (plain).")
+      description =
+          "Which jar of Larkfield: plain, as a user would write it, joined or tuned (plain).")
   public App app = App.PLAIN;
 
   @Option(

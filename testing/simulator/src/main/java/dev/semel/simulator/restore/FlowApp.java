@@ -125,7 +125,8 @@ final class FlowApp implements RacingApp {
           switch (flow.kind) {
             case BREAKS -> breaks.emit(tx, effects, context);
             case WAITS -> waits.emit(tx, effects, context);
-            case SAGA -> steps.start(tx, effects.stream().map(it -> step.with(it, context)).toList());
+            case SAGA ->
+                steps.start(tx, effects.stream().map(it -> step.with(it, context)).toList());
           }
         });
     command(registry, UNDO, (tx, _) -> saga.undo(tx));

@@ -1,9 +1,7 @@
 package dev.semel.simulator.restore;
 
-import dev.semel.simulator.world.Prng;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.api.Application;
 import dev.semel.api.Effect;
 import dev.semel.api.Outcome;
 import dev.semel.api.Registry;
@@ -11,12 +9,12 @@ import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.format.effect.EffectId;
 import dev.semel.simulator.history.Catalogue;
-import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.time.Duration;
@@ -100,7 +98,8 @@ final class OnceApp implements RacingApp {
       int index =
           prng.chance(0.7) ? count - 1 - prng.nextInt(Math.min(count, 3)) : prng.nextInt(count);
       String command = prng.chance(0.01) ? PURGE : prng.pick(COMMANDS);
-      client.ask(command.equals(SEND) ? prng.pick(OWNERS) : actions.get(index).owner, command, index);
+      client.ask(
+          command.equals(SEND) ? prng.pick(OWNERS) : actions.get(index).owner, command, index);
     }
   }
 

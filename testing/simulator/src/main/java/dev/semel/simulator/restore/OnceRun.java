@@ -1,10 +1,10 @@
 package dev.semel.simulator.restore;
 
-import dev.semel.primary.report.MessageCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.KeyGroups;
 import dev.semel.engine.Engine;
+import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
@@ -30,8 +30,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link OnceApp} or a {@link FlowApp} under faults, and restores it up to twice, to the end or to any time. Its
- * clients go on asking for the actions that a restore has dropped. No operator repeats a call.
+ * Runs a {@link OnceApp} or a {@link FlowApp} under faults, and restores it up to twice, to the end
+ * or to any time. Its clients go on asking for the actions that a restore has dropped. No operator
+ * repeats a call.
  */
 public final class OnceRun {
   private static final int MOST_POLLS = 1800;
@@ -74,7 +75,10 @@ public final class OnceRun {
     archive = new FakeArchive(world, true, RestoreRun.RETENTION);
     mishaps = new Mishaps(world, archive, services);
     tool = new RestoreTool(world, archive, shape);
-    app = ofFlows ? new FlowApp(world, history, catalogues.intents(), shape.providers()) : new OnceApp(world, history, catalogues.intents(), shape.providers());
+    app =
+        ofFlows
+            ? new FlowApp(world, history, catalogues.intents(), shape.providers())
+            : new OnceApp(world, history, catalogues.intents(), shape.providers());
     history.add(app);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     releases = start();
