@@ -52,12 +52,12 @@ final class Words {
    * whole word. No branch depends on the count of digits, which no predictor could learn.
    */
   static int setDigits(byte[] bytes, int at, int number) {
-    long fours = number / 10_000 | (long) (number % 10_000) << 32;
+    long fours = (number / 10_000) | ((long) (number % 10_000) << 32);
     // Each product and shift divides all parts of the word at once: by 100, and then by 10.
-    long hundreds = (fours * 10_486 >>> 20) & 0x7F0000007FL;
-    long twos = hundreds | (fours - 100 * hundreds) << 16;
-    long tens = (twos * 103 >>> 10) & 0x000F000F000F000FL;
-    long digits = tens | (twos - 10 * tens) << 8;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x7F0000007FL;
+    long twos = hundreds | ((fours - 100 * hundreds) << 16);
+    long tens = ((twos * 103) >>> 10) & 0x000F000F000F000FL;
+    long digits = tens | ((twos - 10 * tens) << 8);
     int zeros = Long.numberOfTrailingZeros(digits | 1L << 56) >>> 3;
     set(bytes, at, (digits | EACH_BYTE * '0') >>> (Byte.SIZE * zeros));
     return at + Long.BYTES - zeros;

@@ -122,7 +122,7 @@ public final class PendingState {
   }
 
   public RowRef refOf(byte[] key) {
-    return new RowRef(key, KeyHash.of(key, 0, key.length, salt));
+    return RowRef.of(key, salt);
   }
 
   private void fetch(RowRef ref) {

@@ -1,5 +1,6 @@
 package dev.semel.primary.state;
 
+import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -10,8 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class RowCells {
   static final int MOST_PAGES = 1 << (Integer.SIZE - RowPage.OFFSET_BITS);
 
-  private static final int LEAST_CELLS = 16;
+  private static final int LEAST_CELLS = 4;
 
+  private final LongConsumer onResized;
   private long[] cells = new long[LEAST_CELLS];
 
   /** A hash's top bits are its home slot, so a resize reads and writes the arrays in order. */
@@ -19,9 +21,11 @@ final class RowCells {
 
   private int size;
 
-  /** Where {@link #removeAll} leaves what it read ahead, so that the reads are not compiled out. */
-  @SuppressWarnings("UnusedVariable")
-  private long readAhead;
+  /** {@code onResized} is told each change in the bytes that it takes. */
+  RowCells(LongConsumer onResized) {
+    this.onResized = onResized;
+    onResized.accept((long) Long.BYTES * cells.length);
+  }
 
   /** Page IDs start at 1, so that no cell in use is 0. */
   static long cell(int hash, int pageId, int offset) {
@@ -40,10 +44,6 @@ final class RowCells {
 
   static int offset(long cell) {
     return ((int) cell & (1 << RowPage.OFFSET_BITS) - 1) * RowPage.UNIT;
-  }
-
-  long bytes() {
-    return (long) Long.BYTES * cells.length;
   }
 
   int home(int hash) {
@@ -67,23 +67,14 @@ final class RowCells {
     }
   }
 
-  /** Removes the cells that point into a page, given the hashes of all the rows that it got. */
-  void removeAll(int pageId, IntArrayList hashes) {
-    // The first pass has no branch that waits for memory, so its cache misses overlap.
-    long sum = 0;
-    for (int i = 0; i < hashes.size(); i++) {
-      sum += cells[home(hashes.getInt(i))];
-    }
-    readAhead = sum;
-    for (int i = 0; i < hashes.size(); i++) {
-      remove(hashes.getInt(i), pageId);
-    }
+  void shrinkIfSparse() {
     if (cells.length > LEAST_CELLS && size < cells.length / 16) {
       resize(Math.max(LEAST_CELLS, 8 * Integer.highestOneBit(size)));
     }
   }
 
-  private void remove(int hash, int pageId) {
+  /** Removes a cell with this hash that points into a page, if there is one. */
+  void remove(int hash, int pageId) {
     for (int slot = home(hash); cells[slot] != 0; slot = next(slot)) {
       if (hash(cells[slot]) == hash && pageId(cells[slot]) == pageId) {
         closeGap(slot);
@@ -109,6 +100,7 @@ final class RowCells {
   private void resize(int length) {
     long[] old = cells;
     cells = new long[length];
+    onResized.accept((long) Long.BYTES * (length - old.length));
     shift = Integer.numberOfLeadingZeros(length - 1);
     for (long cell : old) {
       if (cell != 0) {

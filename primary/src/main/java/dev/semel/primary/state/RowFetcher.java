@@ -92,7 +92,7 @@ final class RowFetcher {
     boolean isForQueries;
 
     Fetch(RowRef wanted) {
-      ref = new RowRef(wanted.key, wanted.hash);
+      ref = new RowRef(wanted.key, wanted.hint());
     }
   }
 
@@ -171,7 +171,7 @@ final class RowFetcher {
   RowRef newSignal() {
     signals++;
     byte[] key = ByteBuffer.allocate(1 + Long.BYTES).put(SIGNAL).putLong(signals).array();
-    Fetch fetch = new Fetch(new RowRef(key, signals));
+    Fetch fetch = new Fetch(new RowRef(key, (int) signals));
     fetching.put(fetch.ref, fetch);
     return fetch.ref;
   }

@@ -54,7 +54,13 @@ final class RowIndex {
 
   private final MemoryBudget budget;
   private final MemoryAccount account;
-  private final RowCells cells = new RowCells();
+
+  /**
+   * A table for each class of {@link RowRef#hint}. Rows that come and go within seconds thus have
+   * small tables, whose few pages of memory the processor remembers, however many accounts stay.
+   */
+  private final RowCells[] tables = new RowCells[RowRef.CLASSES];
+
   private final IntArrayList freeIds = new IntArrayList();
   private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
   private final PageQueue recent;
@@ -67,7 +73,11 @@ final class RowIndex {
   private boolean[] holdsPermanent = new boolean[4];
 
   private int lastId = RowRef.NO_PAGE;
+  private long cellBytes;
   private long nowNanos;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the reads.
+  private long readAheadSum;
 
   /** A permanent row that is used in a page before this position moves to the newest page. */
   private long ageingPosition;
@@ -76,13 +86,14 @@ final class RowIndex {
     this.budget = budget;
     account = new MemoryAccount(budget);
     this.nowNanos = nowNanos;
+    Arrays.setAll(tables, _ -> new RowCells(change -> cellBytes += change));
     recent = new PageQueue(newPage(0, 0, false));
     stored = new PageQueue(newPage(0, 0, false));
     permanent = new PageQueue(newPage(0, 0, true));
   }
 
   long bytes() {
-    return recent.bytes() + stored.bytes() + permanent.bytes() + cells.bytes();
+    return recent.bytes() + stored.bytes() + permanent.bytes() + cellBytes;
   }
 
   /** Whether more rows may be loaded. With the node's memory spent, it still has its own part. */
@@ -99,7 +110,7 @@ final class RowIndex {
 
   /** Points the reference at its row, and returns true; or returns false if it is not here. */
   boolean find(RowRef ref) {
-    long cell = cells.get(slotOf(ref));
+    long cell = cellsOf(ref.hint()).get(slotOf(ref));
     if (cell == 0) {
       return false;
     }
@@ -113,11 +124,13 @@ final class RowIndex {
 
   /** Reads the cell at which a look-up of this hash starts. */
   long touchCell(int hash) {
+    RowCells cells = cellsOf(hash);
     return cells.get(cells.home(hash));
   }
 
   /** Reads the start of the first row with this hash, if there is one. */
   long touchRow(int hash) {
+    RowCells cells = cellsOf(hash);
     for (int slot = cells.home(hash); cells.get(slot) != 0; slot = cells.next(slot)) {
       long cell = cells.get(slot);
       if (RowCells.hash(cell) == hash) {
@@ -161,7 +174,7 @@ final class RowIndex {
 
   /** False once the row has moved, as it may when it is found through another reference. */
   private boolean isCurrent(RowRef ref) {
-    long cell = cells.get(slotOf(ref));
+    long cell = cellsOf(ref.hint()).get(slotOf(ref));
     return ref.pointsAt(RowCells.pageId(cell), RowCells.offset(cell));
   }
 
@@ -239,9 +252,14 @@ final class RowIndex {
     return bucket == Row.PERMANENT && ref.key.length + valueLength <= SMALL_ROW_BYTES;
   }
 
+  private RowCells cellsOf(int hash) {
+    return tables[hash & (RowRef.CLASSES - 1)];
+  }
+
   /** The slot of the row's cell, or the free one where it belongs. */
   private int slotOf(RowRef ref) {
-    int hash = RowCells.hash(ref.hash);
+    int hash = ref.hint();
+    RowCells cells = cellsOf(hash);
     for (int slot = cells.home(hash); ; slot = cells.next(slot)) {
       long cell = cells.get(slot);
       if (cell == 0
@@ -269,10 +287,10 @@ final class RowIndex {
       grow(queue, Math.max(rowBytes, queue.nextPageBytes()));
     }
     RowPage page = queue.newest();
-    int hash = RowCells.hash(ref.hash);
+    int hash = ref.hint();
     int row = page.add(ref.key, hash, values, start, length, bucket);
     page.lastOp = Math.max(page.lastOp, op);
-    cells.set(slotOf(ref), RowCells.cell(hash, page.id, row));
+    cellsOf(hash).set(slotOf(ref), RowCells.cell(hash, page.id, row));
     ref.pointAt(page.id, page.bytes, row);
   }
 
@@ -299,7 +317,16 @@ final class RowIndex {
   }
 
   private void drop(RowPage page) {
-    cells.removeAll(page.id, page.hashes);
+    // The first pass has no branch that waits for memory, so its cache misses overlap.
+    long sum = 0;
+    for (int i = 0; i < page.hashes.size(); i++) {
+      sum += touchCell(page.hashes.getInt(i));
+    }
+    readAheadSum = sum;
+    page.hashes.forEach(hash -> cellsOf(hash).remove(hash, page.id));
+    for (RowCells cells : tables) {
+      cells.shrinkIfSparse();
+    }
     pages[page.id] = null;
     arrays[page.id] = NO_BYTES;
     freeIds.push(page.id);

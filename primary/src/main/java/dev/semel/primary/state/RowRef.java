@@ -1,5 +1,7 @@
 package dev.semel.primary.state;
 
+import dev.semel.rows.KeyHash;
+import dev.semel.rows.KeyShape;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
 import java.util.Arrays;
@@ -14,10 +16,13 @@ public final class RowRef {
   /** The page ID of a row that the index does not hold. */
   static final int NO_PAGE = 0;
 
+  /** Rows are sorted into this many classes by their {@link KeyShape}. */
+  static final int CLASSES = 16;
+
   /** Never modified. */
   public final byte[] key;
 
-  final long hash;
+  private final int hint;
 
   /** The bucket that holds the row, expired or not; {@link Change#NOTHING} if none does. */
   long bucket = Change.NOTHING;
@@ -33,18 +38,25 @@ public final class RowRef {
   private int valueStart;
   private int valueLength;
 
-  RowRef(byte[] key, long hash) {
+  RowRef(byte[] key, int hint) {
     this.key = key;
-    this.hash = hash;
+    this.hint = hint;
+  }
+
+  /** The salt keeps clients from choosing keys that collide. */
+  static RowRef of(byte[] key, long salt) {
+    int hash = (int) KeyHash.of(key, 0, key.length, salt);
+    int shape = Long.numberOfTrailingZeros(KeyShape.bitOf(key));
+    return new RowRef(key, (hash & -CLASSES) | (shape & (CLASSES - 1)));
   }
 
   public boolean isLoaded() {
     return loaded;
   }
 
-  /** The hash by which the index finds it. */
+  /** The hash by which the index finds it. Its lowest bits are its class. */
   public int hint() {
-    return RowCells.hash(hash);
+    return hint;
   }
 
   public long bucket() {
@@ -64,7 +76,7 @@ public final class RowRef {
 
   @Override
   public int hashCode() {
-    return (int) hash;
+    return hint;
   }
 
   boolean exists() {

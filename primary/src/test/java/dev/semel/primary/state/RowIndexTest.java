@@ -20,12 +20,12 @@ class RowIndexTest {
   private record Written(byte[] value, long bucket, long op) {}
 
   private final RowIndex index = new RowIndex(new MemoryBudget(1 << 30), 0);
-  private long hashMask = -1;
+  private int hashMask = -1;
 
   @ParameterizedTest
-  @CsvSource({"0, 64", "4000, 64", "4000, 3", "100000, 6", "1000000000, 64"})
+  @CsvSource({"0, 32", "4000, 32", "4000, 3", "100000, 6", "1000000000, 32"})
   void givesTheLastValueOfARowAndForgetsOnlyWhatIsStored(long limitBytes, int hashBits) {
-    hashMask = -1L << (Long.SIZE - hashBits);
+    hashMask = (-1 << (Integer.SIZE - hashBits)) | 1;
     SplittableRandom random = new SplittableRandom(limitBytes + hashBits);
     Map<Integer, Written> rows = new HashMap<>();
     long storedOp = 0;
@@ -133,6 +133,6 @@ class RowIndexTest {
 
   private RowRef ref(int number) {
     byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
-    return new RowRef(key, KeyHash.of(key, 0, key.length, 1) & hashMask);
+    return new RowRef(key, (int) KeyHash.of(key, 0, key.length, 1) & hashMask);
   }
 }
