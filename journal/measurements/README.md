@@ -66,6 +66,7 @@
 | [Slow calls at a checkpoint](speed/slow-calls-at-a-checkpoint.md) | latest |
 | [What a primary spends on an order](speed/a-primarys-work.md) | latest |
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
+| [What bounds the engine](speed/what-bounds-the-engine.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
 | [What the loops do outside handlers](speed/what-a-turn-costs.md) | latest |

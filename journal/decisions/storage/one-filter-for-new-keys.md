@@ -30,10 +30,14 @@ Only a group that the node leads has one, and only from the memory that all key 
 
 **A key's shape** is its kind and the length of its name. Permanent rows have few shapes, since their names are mostly constants. If they have all 64, look-ups cost what they did.
 
+The primary's own index now has a table for each shape. Rows that live for seconds had shared one table of 2 MB with the accounts, and now have three of 128 KB.
+Two groups with that and two without, in one process, differed by 1.3 ± 0.5%.
+
 ## Reading a row that is there
 
 A read decoded a whole block, since a key's last change holds. But a frame lists its changes' hashes in order, so the reader knows which change is the last that can be the key's, and stops there.
 That halves the decoding with no new format, for −1.1% of a primary's time. At the peak blocks are larger, and decoding took 3 µs an order.
+The frame and the index's page are read into buffers that the thread keeps, for −1.1% and 1.3 KB an order. Remembering the last page for the next look-up gained nothing.
 
 ## Wrong guesses
 

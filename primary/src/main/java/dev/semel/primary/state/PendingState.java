@@ -10,7 +10,6 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.rows.Change;
-import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.Arrays;

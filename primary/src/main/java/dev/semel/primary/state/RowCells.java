@@ -1,7 +1,6 @@
 package dev.semel.primary.state;
 
 import java.util.function.LongConsumer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * A hash table from a row's hash to its place, in one array: linear probing, at most half full. A

@@ -1,9 +1,9 @@
 package dev.semel.primary.state;
 
-import dev.semel.rows.KeyHash;
-import dev.semel.rows.KeyShape;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
+import dev.semel.rows.KeyHash;
+import dev.semel.rows.KeyShape;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * memory, so it is valid only until the primary's next tick, and until the row is written through
  * another reference.
  */
+@SuppressWarnings("InconsistentHashCode") // A primary derives each hint from its key.
 public final class RowRef {
   /** The page ID of a row that the index does not hold. */
   static final int NO_PAGE = 0;
