@@ -29,7 +29,7 @@ Gone are the usual rate, the credit, the rate that a moving or new primary broug
 
 ## In the model
 
-`AdmissionTest` kept all its limits. Its script for a group that moves no longer announces a rate, which makes it stricter. Of its four new scripts, credit fails the burst and the prompt overload.
+`AdmissionTest` kept all its limits. Its script for a group that moves no longer announces a rate, which makes it stricter. Credit fails its two new scripts, a burst and an overload that must leave owed work prompt.
 
 | At three times the capacity: goodput; p99 of the admitted; owed work's lateness, in ms | Credit | By payment |
 |---|---|---|

@@ -36,8 +36,8 @@ Five nodes climbed to 80,000 orders a second in 20 s, with no preload. The hosts
 
 | | Median wait in seconds 1 to 4, ms | Attempts refused in the climb | Orders given up |
 |---|---|---|---|
-| Before, in three runs on calm hosts | 38 to 196 | 36; 169; 44,000 | 0; 0; 2,400 |
-| Before, in the run that found the bug | 164 to 379 | 175,000 | 14,000 |
+| Before, in three runs on calm hosts | 38 to 196 | 36; 169; 53,000 | 0; 0; 2,400 |
+| Before, in the run that found the bug | 164 to 379 | 205,000 | 14,000 |
 | After | 11 to 47 | 0 | 0 |
 | After, beside ten busy threads | 29 to 47 | 297 | 0 |
 

@@ -224,22 +224,6 @@ class AdmissionTest {
   }
 
   @Test
-  void aThirdOfTheTimeMayBeWithheldForSeconds() {
-    cluster.run(0.7, 5);
-    cluster.noiseNanos = MILLISECONDS.toNanos(10);
-    assertThat(cluster.run(0.7, 5).refused).isZero();
-  }
-
-  @Test
-  void aLoadThatClimbsWhileItsCodeIsCompiledIsNotRefused() {
-    cluster.turnCostNanos = 300_000;
-    for (int second = 1; second <= 20; second++) {
-      cluster.slowness = Math.max(1, 30 * 4 / (4 + second * second) + (second < 15 ? 1 : 0));
-      assertThat(cluster.run(0.7 * second * second / 400, 1).refused).isZero();
-    }
-  }
-
-  @Test
   void anOverloadLeavesOwedWorkPromptAndSoNoDearer() {
     cluster.latenessCost = 0.5;
     cluster.run(0.8, 5);

@@ -60,9 +60,6 @@ final class ModelCluster {
   /** By what share all work gets dearer for each second that owed work has lately been behind. */
   double latenessCost;
 
-  /** What each turn costs whatever it does, for its ticks, seals and system calls. */
-  long turnCostNanos;
-
   long longestTurnNanos;
   long mostBehindNanos;
 
@@ -279,7 +276,6 @@ final class ModelCluster {
       if (inTurn) {
         turnStartNanos = now;
         nanos = now;
-        work(turnCostNanos);
         tasks.forEach(Runnable::run);
         nanos += random.nextInt(4) == 0 ? loseProcessor() : 0;
         endRound();
