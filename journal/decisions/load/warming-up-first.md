@@ -41,7 +41,7 @@ Five nodes climbed to 80,000 orders a second in 20 s, with no preload. The hosts
 | After | 11 to 47 | 0 | 0 |
 | After, beside ten busy threads | 29 to 47 | 297 | 0 |
 
-Both of the last runs refused from second 27 on, when [their checkpoints fell behind](../../bugs/storage/checkpoints-fall-behind-on-a-starved-host.md). They still admitted on credit.
+Both of the last runs had their data on a slow disk by mistake, and refused from second 27 on, for want of checkpoints. They still admitted on credit.
 
 ## A handler that waits for a class
 

@@ -13,7 +13,7 @@ final class Debt {
   private record Turn(long nanos, int requests) {}
 
   private final ArrayDeque<Turn> unpaid = new ArrayDeque<>();
-  private final MovingAverage paidANano = new MovingAverage(Overload.PAID_MEMORY_NANOS);
+  private final MovingAverage paidANano = new MovingAverage(Overload.MEMORY_NANOS);
   private long requests;
   private long paidNanos;
   private long turnNanos;

@@ -36,6 +36,6 @@ final class Precedence {
   }
 
   private double usedNanos(long nowNanos) {
-    return usedNanos * Math.exp((usedAtNanos - nowNanos) / Overload.USE_MEMORY_NANOS);
+    return usedNanos * Math.exp((double) (usedAtNanos - nowNanos) / Overload.MEMORY_NANOS);
   }
 }
