@@ -38,6 +38,11 @@ final class Debt {
     paidANano.add((double) (before - requests) / turnNanos, turnNanos);
   }
 
+  /** The time since the turn before. */
+  long turnNanos() {
+    return turnNanos;
+  }
+
   /** What the loop has lately got through, which is its capacity while it is behind. */
   double paidANano() {
     return paidANano.value();

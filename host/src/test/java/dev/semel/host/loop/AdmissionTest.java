@@ -224,6 +224,25 @@ class AdmissionTest {
   }
 
   @Test
+  void anOverloadEndsThoughTheHostWithholdsAThirdOfEachSecond() {
+    cluster.run(3, 3);
+    for (int second = 0; second < 8; second++) {
+      IntStream.range(0, 5).forEach(loop -> cluster.pause(loop, 330));
+      int refused = cluster.run(0.5, 1).refused;
+      assertThat(second < 2 ? 0 : refused).isZero();
+    }
+  }
+
+  @Test
+  void aSlowSpellIsNotTakenForASurge() {
+    cluster.run(0.7, 5);
+    cluster.slowness = 3;
+    assertThat(cluster.run(0.7, 2).refused).isZero();
+    cluster.slowness = 1;
+    assertThat(cluster.run(0.7, 8).refused).isZero();
+  }
+
+  @Test
   void anOverloadLeavesOwedWorkPromptAndSoNoDearer() {
     cluster.latenessCost = 0.5;
     cluster.run(0.8, 5);
