@@ -18,26 +18,26 @@ Owed work is done in order. So the *debt* is just the requests that have run sin
 |---|---|
 | While owed work is less late than half of the *aim*, requests get all the time that they want | So a burst that the loop can carry never waits. |
 | After that, a turn runs *paid* × (2 − debt ÷ aim) requests | The debt is measured in the time that it would take to pay. |
-| The aim is 500 ms, and 50 in an overload | |
-| An overload begins when the queue holds 3 s of work and grows | 0.7 s are enough if it has grown faster than time passes, or has stood for 8 s. |
-| It ends after a second with few refusals | Meanwhile a request that a turn leaves over is refused after 4 ms. |
+| The aim is 500 ms | It is 50 in an overload, and once the queue has stood for a second. |
+| An overload begins when the queue holds 3 s of work and grows | 0.7 s are enough if it grows faster than the loop was serving, or has stood for 8 s. |
+| It ends after 400 ms of keeping up, with no refusal between | Meanwhile a request that a turn leaves over is refused after 4 ms. |
 
 **Why it is stable.** The debt changes by what is admitted less what is paid, which is *paid* × (1 − debt ÷ aim). That is a first-order system with no delay, whose rest point is the aim.
-The rule holds requests back only while owed work waits, so a wrong estimate never idles the loop: the debt drains, and the first row applies again. The overload is one deadline, which an idle loop passes without any review.
+The rule holds requests back only while owed work waits, so a wrong estimate never idles the loop: the debt drains, and the first row applies again.
 
-Gone are the usual rate, the credit, the rate that a moving or new primary brought along, the cluster's rate for a group, the swamped state, and the patience that doubled.
+Gone are the usual rate, the credit, the rate that a moving or new primary brought along, the cluster's rate for a group, the swamped state, and the patience that doubled. Admission has 16 constants for 17, so it is hardly smaller.
 
 ## In the model
 
-`AdmissionTest` kept all its limits. Its script for a group that moves no longer announces a rate, which makes it stricter. Credit fails its two new scripts, a burst and an overload that must leave owed work prompt.
+`AdmissionTest` kept all its limits. Its script for a group that moves no longer announces a rate, which makes it stricter. It has four new scripts. Credit fails the two that it was given: a burst, and an overload that must leave owed work prompt.
 
 | At three times the capacity: goodput; p99 of the admitted; owed work's lateness, in ms | Credit | By payment |
 |---|---|---|
-| A calm host | 95%; 34; 273 | 95%; 41; 100 |
-| Late work is dearer | 85%; 34; 292 | **92%**; 41; 116 |
-| One turn in four loses 3 ms | 83%; 66; 327 | 85%; 69; 198 |
-| Or 10 ms | 70%; 139; 472 | 72%; 171; 503 |
-| Requests cost far less than their calls | 94%; 31; 278 | 95%; 38; 95 |
+| A calm host | 95%; 34; 273 | 95%; 41; 119 |
+| Late work is dearer | 85%; 34; 292 | **92%**; 41; 101 |
+| One turn in four loses 3 ms | 83%; 66; 327 | 85%; 66; 157 |
+| Or 10 ms | 70%; 139; 472 | 73%; 143; 297 |
+| Requests cost far less than their calls | 94%; 31; 278 | 95%; 38; 119 |
 | Runs that fail, with three seeds, of the scripts that both have | 3 of 63 | 0 |
 
 | Draft | What failed |
@@ -47,10 +47,30 @@ Gone are the usual rate, the credit, the rate that a moving or new primary broug
 | One patience of 1.2 s | The burst was refused, and a load of 110% kept a queue of 0.7 s. |
 | An overload that ends after half a second | At 110% it ended by chance, and the queue grew again. |
 | Turns up to 16 times as long on a crowded host | The model passed. Real loops with a fifth of a processor took four turns a second. The limit is now 3. |
+| An overload that ends after a second with few refusals | It passed, and was on real nodes for the run below. A host that stalls every second renewed it for ever, though the cores sufficed. |
+| Ending it sooner by any time with little debt | At 110% it ended by chance. At 93%, the debt that then grew made work dear enough to begin the next overload, for ever. A queue that has stood for a second now ends the debt. |
+| A surge is a queue that holds more work than it is old | A slow spell looked the same. In the run below, loops refused at a third of the peak after a stall. |
+
+## On real nodes
+
+Both rules took turns in one run of five nodes at full size, with a clean audit. Its host withheld 4.2 cores on average in each part, and up to 13, so the peak itself was at its limit. The load fell up to 18 s behind its schedule, and offered about 150,000 orders a second.
+This was the draft with the first and the last of those three faults, which were mended only in the model.
+
+| | Credit | By payment, before and after |
+|---|---|---|
+| Orders settled a second | 83,500 | **89,200 and 90,700** |
+| A refusing loop's longest queue in a usual second | 195 ms | 11 ms |
+| Its latest owed work in a usual second | 559 ms | 379 ms |
+
+So lateness fell far less than in the model. The host's stalls set that figure, and a loop that waits for processors aims at up to 150 ms.
+The run says nothing about a burst, or about recovery. It also showed loops of one node far from even: one refused thousands a second while its neighbours refused none. With 13 groups on four loops, one has a third more than the rest.
+
+Refusing before a body is read was not built. By the two profiles a refusal costs about 5 µs, most of it TLS and HTTP/2, which an early refusal would pay too.
+Reading sockets is still bounded only by [the 50 ms for floods](floods.md). Connections that name no loop no longer go to the replication loop.
 
 ## What each part earns
 
-Each was switched off by itself in the model, with three seeds.
+Each was switched off by itself in the model, with three seeds, in the draft that ran on real nodes.
 
 | Without | What fails |
 |---|---|
@@ -64,6 +84,4 @@ Each was switched off by itself in the model, with three seeds.
 | Outcomes before calls | The p99 is 68 ms, and refusals outlast a slow spell |
 | The least used group first, in an overload | A quiet group is refused 800 times |
 | The latest group first, otherwise | Nothing here. It stays for [a real run](admission-on-credit.md#what-failed), whose uneven groups the model lacks. |
-| Ending an overload despite a few refusals | Nothing here. It stays because the model has no retries, and a real host's hiccups would each renew the overload. |
-
-So no further part could be deleted.
+| Ending an overload despite a few refusals | Nothing, so it is gone |
