@@ -63,14 +63,31 @@ The two that make one thread wait for another also did worse when cores were wit
 | Change | By itself |
 |---|---|
 | A backup lets one round's echo wait for an acknowledgement that is coming anyway. A second round is answered at once, so a stalled disk delays an echo by at most 50 ms. | Votes fell from 0.43 an order to 0.36. That should be 1 µs, which no run can show. |
-| A paced loop runs its timers last. They had written 20 ms of calls, and ticked, before a turn's commands or a commit's answers. | The second row above, with a median 0.5 ms less, has this and the echo. It also read replies and ran all outcomes after the seals, which was left out, since at lower rates it would split entries in two. So take 0.5 as the most. |
+| A paced loop runs its timers last. They had written 20 ms of calls, and ticked, before a turn's commands or a commit's answers. | 2 µs, and 1.4 ms of the p99; see below. The throwaway also read replies and ran all outcomes after the seals. That was left out, since at lower rates it would split entries in two. |
+
+A third run had a calm host, the product's own pace and 25 seconds of each setting. It had a clean audit, and its whole p99 was 23.3 ms.
+
+| Setting | Frames; batches of calls, for each order | Loops' µs an order | Median; p99 of a usual second, ms |
+|---|---|---|---|
+| Timers first, as they were | 0.150; 0.066 | 123.5 ± 0.7 | 13.0; 20.1 |
+| **Timers last** | 0.150; 0.058 | 121.3 ± 0.5 | 12.8; 18.7 |
+| Also [answers between two groups' seals](turns-timed-by-commits-between.patch) | 0.152; 0.056 | 122.8 ± 0.5 | 12.6; 18.1 |
+| Also each group's entry sent as it is sealed | 0.218; 0.055 | 126.2 ± 0.7 | 12.2; 18.6 |
+
+Timers last is the only change that gained both time and CPU, probably because a turn's calls now join the batch that leaves at its end. The other two lie on the line again.
 
 Moving timers first broke two tests. A timeout must not fire before the loop has read what arrived in time, which Netty had ensured by taking due timers right after the sockets. The loop now takes them there, and runs them later.
 
 ## A hot group
 
-One group was offered 15,000 orders a second on twelve cores of a busy machine, and settled 7,000 to 8,000 before the profiler was attached. Its clients and fenced calls were on a helper for most of the profile. Its own loop spent about 78% on handlers, rows and entries with their compression, 8% on third parties' sockets, 6% on taking requests and votes from other loops, and 3% on ticks.
-Compression is about 7 of those 78. Moving it and those sockets would give a sixth at most, and neither was moved.
+One group was offered 15,000 orders a second on 32 cores. It settled 10,500 on a starved host, and about 13,300 in that run's calm seconds. Its clients and fenced calls were on a helper.
+Its own loop spent 80% on handlers, rows and entries, of which compression was 10, and 9% on third parties' sockets. So moving both would give about 16,000.
+Those sockets [must stay with the primary](../effects/straight-path.md), since a view could end between a helper's last check and its write.
+
+## Calls and requests
+
+They take 31 µs, and their profile is flat. No step that could go takes more than about 0.5 µs: a task for each reply, a check of the primary's contact for each request, answers that have left the cache by their commit, and a look at the socket before each shared write.
+The largest is the kernel's bare acknowledgements on the peers' links, which carry frames one way only, at 1.3 µs. None was tried.
 
 ## Wrong guesses
 
