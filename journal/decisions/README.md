@@ -169,6 +169,7 @@
 | Page | Status |
 |---|---|
 | [A majority that needs a snapshot](replication/a-majority-that-needs-a-snapshot.md) | in force |
+| [A quicker take-over at the peak](replication/a-quicker-take-over.md) | in force |
 | [A window of snapshot chunks](replication/snapshot-window.md) | in force |
 | [Catching up](replication/catching-up.md) | in force |
 | [Chaining entries by hash](replication/hash-chain.md) | in force |

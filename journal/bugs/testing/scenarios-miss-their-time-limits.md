@@ -19,6 +19,9 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
   In the third take-over the loop stayed full, so by the code the backlog got only `Drain.LEAST_SHARE`, and it had not drained after 120 s. The report agrees: unsettled orders fell
   steadily from 105,000 to 88,000 in that time, and to none within 55 s once the load had stopped. The lost fence request played no part after the first seconds.
   [Logged answers](../../decisions/effects/logged-answers.md) have since ended both causes. Only the follow-ons, and the calls that were never made, can still be late.
+  The claim about those calls read a count that also took in new calls, for as long as any inherited handler had yet to run. It now reads the inherited effects that have no answer, and the handlers count toward the 10 s of the follow-ons. That made nothing quicker.
+
+[Take-overs and returns](../../decisions/replication/a-quicker-take-over.md) have since become cheaper, but these scenarios have not been run again at full size.
 
 **No hang in `grow`.** A short run once gave no verdict within 170 s. On four cores one passed in 366 s. Each of its four sets of moves took 65 to 85 s, since a group waits for up to 12 s before its first move and 20 s between two.
 

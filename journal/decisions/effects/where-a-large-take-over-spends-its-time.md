@@ -45,7 +45,7 @@ So it gains 8% on the small machine, and nothing that one run can show on the la
 
 - **Reading on while the first questions are out** might gain 0.3 s. A slow receiver would then keep up to eight windows of each group in memory, where they cannot be spilled.
 - **Holding the follow-ons back until the inherited handlers have run** was [slower](logged-answers.md) when it was tried, and settles no order sooner.
-- **Counting only unanswered effects as in doubt.** The scenario's "those never sent" waits for the status to show none in doubt. That count is the lesser of the open effects and the inherited ones whose handlers have not run, so new calls keep it above 0. The unsent effects had their answers by 2.5 s. Changing the count would pass the check and speed up nothing.
+- **Counting only unanswered effects as in doubt.** The scenario's "those never sent" waits for the status to show none in doubt. That count is the lesser of the open effects and the inherited ones whose handlers have not run, so new calls keep it above 0. The unsent effects had their answers by 2.5 s. Changing the count would pass the check and speed up nothing. It was changed later all the same, since operators read it too.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ A paused node's link fills in the same way, at the very moment of the fail-over.
 | Catch-up on a connection and a thread of its own | Not built. It would have moved the faults, and a group's entries could overtake each other. |
 | **A group sends entries only while less than one window waits for that node** | Kept. Rounds and acknowledgements are not held back. The kernel's buffers keep a long link full. |
 
-In `BadLinkScriptsTest`, 16 groups now queue under three windows for a slow node.
+In `BadLinkScriptsTest`, 16 groups now queue under three windows for a slow node. In [a later run at the peak](a-quicker-take-over.md), which had other changes too, the replication loops were found late 3 times in the 10 s after two returns, and nothing was refused.
 
 The first return also threw away about 20 optimised methods at each other node, among them the dispatch of messages, which had never seen a refused prepare. So the rehearsal now restarts the node that it has killed.
 
