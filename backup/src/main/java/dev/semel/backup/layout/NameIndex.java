@@ -19,13 +19,15 @@ record NameIndex(Vault vault) {
   boolean put(String name, byte[] contents) throws IOException {
     Series<List<String>> versions = versions();
     boolean isIndexed = false;
-    for (long last = versions.last(); !isIndexed; last++) {
+    for (long last = versions.last(); !isIndexed; ) {
       List<String> names = new ArrayList<>(namesIn(last));
       isIndexed = names.contains(name);
       if (!isIndexed) {
         names.add(name);
         byte[] next = new ByteWriter().list(names, (each, item) -> item.text(each)).toArray();
         isIndexed = versions.put(last + 1, next);
+        // A write that fails is dear, so a writer that has lost goes on from the end.
+        last = isIndexed ? last : Math.max(last + 1, versions.last());
       }
     }
     return vault.put(name, contents);
