@@ -224,6 +224,7 @@
 | [Late work and effects in flight, at no extra cost](storage/recent-effects-written-once.md) | in force |
 | [One filter for new keys](storage/one-filter-for-new-keys.md) | in force |
 | [One index for a primary's rows](storage/rows-in-memory.md) | in force |
+| [Reads of old orders from a cold disk](storage/cold-reads.md) | in force |
 | [What grows with a store](storage/large-stores.md) | in force |
 | [Even checkpoints, which yield to the log](storage/even-checkpoints.md) | partly replaced |
 | [Expiry without deletes](storage/expiry.md) | partly replaced |

@@ -22,6 +22,7 @@
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
 | [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
 | [Leads from the tests of backlogs and large inputs](checks/leads-of-the-stress-tests.md) | latest |
+| [Rehearsing the runs on separate machines](checks/rehearsing-separate-machines.md) | latest |
 | [Restores and upgrades under load](checks/restores-and-upgrades-under-load.md) | latest |
 | [Restoring weakened checks, and following old leads](checks/restoring-weakened-checks.md) | latest |
 | [Sweeping new seeds of restores](checks/sweeping-restores.md) | latest |

@@ -111,7 +111,8 @@ def play_archive(me: Machine) -> None:
     master = f"{first}:{plan.port('master')}"
     common = [f"-ip={me.host}", f"-ip.bind={me.host}", f"-dir={me.data}"]
     if me.host != first:
-        ports = [f"-port={plan.port('volume')}", f"-port.grpc={plan.port('volume') + 1}"]
+        # The first server takes any address with one of its own ports for itself.
+        ports = [f"-port={plan.port('other volume')}", f"-port.grpc={plan.port('other volume') + 1}"]
         me.spawn("weed", "weed", "volume", *common, *ports, "-max=0", f"-master={master}.{plan.port('master') + 1}")
         return
     ports = [

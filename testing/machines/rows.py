@@ -99,7 +99,7 @@ class Plan:
     is_rehearsal: bool
 
     def port(self, name: str) -> int:
-        names = ("http", "peer", "load", "s3", "master", "filer", "volume")
+        names = ("http", "peer", "load", "s3", "master", "filer", "volume", "other volume")
         return self.first_port + 10 + 2 * names.index(name)
 
     def members(self, role: str) -> dict[int, str]:

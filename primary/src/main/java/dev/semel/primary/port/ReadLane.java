@@ -6,10 +6,7 @@ package dev.semel.primary.port;
  */
 public enum ReadLane {
   /** Rows that only queries wait for. Eight reads at once are 3 ms of a cheap disk's time. */
-  QUERIES(8),
-
-  /** Pages for the feed's readers that are still copying. */
-  COPIES(1);
+  QUERIES(8);
 
   public final int threads;
 
