@@ -1,3 +1,4 @@
+import { joinedIn } from "./join.js";
 import { writeJson } from "./json.js";
 import type { Duration, Outcome, Transaction } from "./transaction.js";
 
@@ -43,19 +44,19 @@ export class History {
 
   add(tx: Transaction, ran: string, outcome: Outcome | undefined, did: string[][]): void {
     const at = +tx.roughNow();
-    const line =
+    const lines =
       outcome === undefined
-        ? { at, cause: tx.cause, ran, event: tx.eventId ?? "", did }
-        : {
+        ? [{ at, cause: tx.cause, ran, event: tx.eventId ?? "", did }]
+        : joinedIn(outcome).outcomes.map((each, index, all) => ({
             at,
-            cause: outcome.state,
+            cause: each.state,
             ran,
-            context: cut(outcome.context),
-            status: outcome.status ?? 0,
-            answer: this.#answerOf(outcome),
-            did,
-          };
-    tx.put(NEW_LINE, line, this.lifetime);
+            context: cut(ran.startsWith("~saga-join/") ? JSON.parse(each.context)[2] : each.context),
+            status: each.status ?? 0,
+            answer: this.#answerOf(each),
+            did: index + 1 < all.length ? [] : did,
+          }));
+    tx.put(NEW_LINE, (lines.length === 1 && lines[0]) || { lines }, this.lifetime);
   }
 
   #answerOf({ body, text, base64 }: Outcome): string {

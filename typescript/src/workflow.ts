@@ -4,7 +4,7 @@ import { immediate } from "./immediate.js";
 import type { Saga } from "./saga.js";
 import type { Signal } from "./signal.js";
 import type { State } from "./state.js";
-import type { Duration, Outcome, Records, Transaction } from "./transaction.js";
+import type { Duration, JoinedOutcome, Outcome, Records, Transaction } from "./transaction.js";
 import type { Waiting } from "./waiting.js";
 
 /** Gives an effect, from the workflow's input or from one of its items. */
@@ -19,10 +19,9 @@ export interface WorkflowOptions {
   destinations?: readonly string[];
 }
 
-/** A final stage's progress. `refused` has the places of effects in that stage's list. */
-interface Attempt {
+/** A final stage that has failed, and the places of its refused effects among its items. */
+interface Failure {
   stage: string;
-  open: number;
   refused: number[];
 }
 
@@ -38,7 +37,7 @@ interface Stage {
  * are final. A stage must stay declared while any key is in it.
  */
 export class Workflow<I extends NonNullable<unknown>> {
-  /** That of the record of an attempt, and the start of all its other names. */
+  /** That of the record of a failure, and the start of all its other names. */
   readonly #name: string;
   readonly #saga: Saga;
   readonly #stages: Stage[] = [];
@@ -65,7 +64,7 @@ export class Workflow<I extends NonNullable<unknown>> {
     this.each(state, (input) => [input], action, otherwise);
   }
 
-  /** Adds a stage with an effect for each item, all at once, which ends when all have succeeded. */
+  /** Adds a stage that joins an effect for each item. */
   each<T>(state: string, items: (input: I) => readonly T[], action: Action<T>, otherwise: Action<T> | string): void {
     const itemsOf = (tx: Transaction) => immediate(items(this.resultOf(tx, this.flow.initial) as I));
     const at = (of: Action<T>) => (tx: Transaction, place: number) => immediate(of(tx, itemsOf(tx)[place] as T));
@@ -105,8 +104,9 @@ export class Workflow<I extends NonNullable<unknown>> {
 
   /** Emits a failed final stage's refused effects again, and returns the state. Or it refuses. */
   retry(tx: Transaction): string {
-    const failed = tx.get<Attempt>(this.#name);
-    if (failed?.open !== 0) throw Refusal.conflict(`the ${this.flow.name} is ${this.flow.of(tx)}`);
+    const failed = tx.get<Failure>(this.#name);
+    const state = this.flow.of(tx);
+    if (failed === undefined || failed.stage === state) throw Refusal.conflict(`the ${this.flow.name} is ${state}`);
     this.#goTo(tx, this.#indexOf(failed.stage));
     return this.flow.of(tx);
   }
@@ -118,50 +118,42 @@ export class Workflow<I extends NonNullable<unknown>> {
 
   #addUndoable(state: string, places: (tx: Transaction) => number[], action: Action<number>, undo: Action<number>) {
     const undoOf = (tx: Transaction, success: Outcome) => {
-      this.#keep(tx, state, success);
-      return undo(tx, Number(success.context));
+      const { index } = success as JoinedOutcome;
+      this.#keep(tx, state, index, success);
+      return undo(tx, index);
     };
-    const step = this.#saga.step(state, undoOf, (tx, outcome) => {
-      if (outcome.state !== "succeeded") this.#undo(tx);
-      else if (this.#saga.openSteps(tx) === 0) this.#goOnAfter(tx, state);
-    });
+    const step = this.#saga.step(state, undoOf, (tx) => this.#undo(tx));
+    const join = this.#saga.join(state, (tx) => this.#goOnAfter(tx, state));
     const begin = (tx: Transaction) => {
-      const all = places(tx);
-      for (const place of all) step.start(tx, { ...action(tx, place), context: `${place}` });
-      if (all.length === 0) this.#goOnAfter(tx, state);
+      const parts = places(tx).map((place) => step.with(action(tx, place)));
+      if (parts.length === 0) this.#goOnAfter(tx, state);
+      else join.start(tx, parts);
     };
     this.#add({ state, isFinal: false, begin });
   }
 
-  #addFinal(state: string, places: (tx: Transaction) => number[], action: Action<number>, failed: string) {
-    const handler = `${this.#name}/${state}`;
-    this.app.outcome(handler, (tx, outcome) => {
-      const { open, refused } = tx.get(this.#name) as Attempt;
-      this.#keep(tx, state, outcome);
-      if (outcome.state !== "succeeded") refused.push(Number(outcome.context));
-      this.#onProgress(tx, { stage: state, open: open - 1, refused }, failed);
+  #addFinal(state: string, all: (tx: Transaction) => number[], action: Action<number>, failed: string) {
+    const places = (tx: Transaction) => tx.get<Failure>(this.#name)?.refused ?? all(tx);
+    const join = this.app.join(`${this.flow.name}/${state}`, (tx, outcomes) => {
+      const refused: number[] = [];
+      for (const [index, place] of places(tx).entries()) {
+        if (outcomes[index]?.state === "succeeded") this.#keep(tx, state, place, outcomes[index]);
+        else refused.push(place);
+      }
+      if (refused.length === 0) {
+        tx.delete(this.#name);
+        this.#goOnAfter(tx, state);
+      } else {
+        tx.put(this.#name, { stage: state, refused });
+        this.#enter(tx, failed);
+      }
     });
     const begin = (tx: Transaction) => {
-      const all = tx.get<Attempt>(this.#name)?.refused ?? places(tx);
-      for (const place of all) {
-        const effect = action(tx, place);
-        if ("handler" in effect) throw new TypeError("a step's effect takes no handler");
-        if ("destination" in effect) tx.call({ ...effect, handler, context: `${place}` });
-        else tx.send({ ...effect, handler, context: `${place}` });
-      }
-      this.#onProgress(tx, { stage: state, open: all.length, refused: [] }, failed);
+      const effects = places(tx).map((place) => action(tx, place));
+      if (effects.length === 0) this.#goOnAfter(tx, state);
+      else join.emit(tx, effects);
     };
     this.#add({ state, isFinal: true, begin });
-  }
-
-  #onProgress(tx: Transaction, it: Attempt, failed: string): void {
-    if (it.open === 0 && it.refused.length === 0) {
-      tx.delete(this.#name);
-      this.#goOnAfter(tx, it.stage);
-    } else {
-      tx.put(this.#name, it);
-      if (it.open === 0) this.#enter(tx, failed);
-    }
   }
 
   #add(stage: Stage): void {
@@ -175,8 +167,8 @@ export class Workflow<I extends NonNullable<unknown>> {
     this.#stages.push(stage);
   }
 
-  #keep(tx: Transaction, state: string, { state: verdict, context, body }: Outcome): void {
-    if (verdict === "succeeded" && context === "0" && body !== undefined && body !== null) {
+  #keep(tx: Transaction, state: string, place: number, { body }: Outcome): void {
+    if (place === 0 && body !== undefined && body !== null) {
       tx.put(`${this.#name}/${state}`, body);
     }
   }

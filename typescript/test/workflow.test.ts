@@ -5,7 +5,7 @@ import { Application, Sandbox, State } from "../src/index.js";
 function placed(...items: string[]) {
   const call = (path: string) => ({ destination: "bank", path: `/${path}` });
   const each = (verb: string) => (_: unknown, item: string) => call(`${verb}/${item}`);
-  const app = new Application("shop");
+  const app = new Application("shop").history("1d");
   const order = app.workflow<string[]>(new State("order", "new"), { done: "paid", stuck: "stuck" });
   order.step(
     "holding",
@@ -60,4 +60,19 @@ test("a wait that times out undoes all, and a refused undo is not called cancell
   shop.call("bank", "/void/7").refuse(402);
 
   assert.deepEqual([shop.effects(), states], [[], ["holding", "taking", "shipping", "cancelling", "stuck"]]);
+});
+
+test("a history has a line for each outcome of a join, and what its run did comes last", () => {
+  const { shop, succeed } = placed("a", "b");
+  succeed("take/b", "take/a");
+
+  const last = Object.entries(shop.records("k")).findLast(([name]) => name.startsWith("~h/"));
+  const { lines } = (last?.[1] ?? {}) as { lines: { context: string; did: string[][] }[] };
+  assert.deepEqual(
+    lines.map((it) => [it.context, it.did[0]]),
+    [
+      ["", undefined],
+      ["", ["state", "order", "shipping"]],
+    ],
+  );
 });

@@ -12,6 +12,8 @@ Status: in force.
 
 `Market.java` has 81 formatted lines, with its imports, the stock, the history, the lists and the events. The order itself is 11 of them. The flow of 146 lines had no history, lists or events; its source is lost, so its scope is known only from its description. The TypeScript twin has 60 lines before its checks of inputs.
 
+**Each stage is a join.** At first a stage counted its open effects in a record. On `Join` that count and its rewriting at each answer are gone, and a stage has at most 32 items. One run then hears several outcomes, so a history gives each its own line, or it would have lost all answers but the last.
+
 **Stages that can be undone come first.** A wait after a final stage would need its own state for a timeout, and a rule for a value that comes afterwards. That is refused at the declaration, as is any branch: such a flow uses the saga directly.
 
 **Storing the input** in the workflow removed the most. Without it, each stage read the basket itself, and an item's undo had to find its item by the outcome's context.

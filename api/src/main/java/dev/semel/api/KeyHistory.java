@@ -3,6 +3,7 @@ package dev.semel.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -24,25 +25,35 @@ record KeyHistory(Duration lifetime, Predicate<String> keys, int answerBytes) {
       String answer,
       List<List<String>> did) {}
 
+  /** Of a run that gets several outcomes. The last has what it did. */
+  record OfJoin(List<OfOutcome> lines) {}
+
   void add(Transaction tx, String handler, @Nullable Outcome outcome, List<List<String>> did) {
     long millis = tx.roughNow().toEpochMilli();
-    Object line =
-        outcome == null
-            ? new OfCommand(
-                millis,
-                tx.cause().name().toLowerCase(Locale.ROOT),
-                handler,
-                tx.eventId().orElse(""),
-                did)
-            : new OfOutcome(
-                millis,
-                outcome.withdrawn() ? "withdrawn" : outcome.succeeded() ? "succeeded" : "refused",
-                handler,
-                cut(outcome.context()),
-                outcome.status(),
-                answerOf(outcome),
-                did);
+    Object line;
+    if (outcome == null) {
+      String cause = tx.cause().name().toLowerCase(Locale.ROOT);
+      line = new OfCommand(millis, cause, handler, tx.eventId().orElse(""), did);
+    } else {
+      List<Outcome> all = outcome.joined().outcomes();
+      List<OfOutcome> lines = new ArrayList<>(all.size());
+      for (Outcome each : all) {
+        lines.add(lineOf(millis, handler, each, lines.size() + 1 < all.size() ? List.of() : did));
+      }
+      line = lines.size() == 1 ? lines.get(0) : new OfJoin(lines);
+    }
     tx.put(ReservedNames.NEW_LINE, line, lifetime);
+  }
+
+  private OfOutcome lineOf(long millis, String handler, Outcome outcome, List<List<String>> did) {
+    return new OfOutcome(
+        millis,
+        outcome.withdrawn() ? "withdrawn" : outcome.succeeded() ? "succeeded" : "refused",
+        handler,
+        cut((handler.startsWith("~saga-join/") ? JoinedStep.of(outcome) : outcome).context()),
+        outcome.status(),
+        answerOf(outcome),
+        did);
   }
 
   private String answerOf(Outcome outcome) {

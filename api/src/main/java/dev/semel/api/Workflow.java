@@ -9,7 +9,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Stages that a key goes through in the order of their declaration, each in a state of its own.
@@ -30,8 +29,8 @@ public final class Workflow<I> {
     Effect of(Transaction tx, T input);
   }
 
-  /** A final stage's progress. {@code refused} has the places of effects in that stage's list. */
-  record Attempt(String stage, int open, List<Integer> refused) {}
+  /** A final stage that has failed, and the places of its refused effects among its items. */
+  record Failure(String stage, List<Integer> refused) {}
 
   private record Stage(String state, boolean isFinal, Consumer<Transaction> begin) {}
 
@@ -45,7 +44,7 @@ public final class Workflow<I> {
   private final String done;
   private final String stuck;
 
-  /** That of the record of an {@link Attempt}, and the start of all its other names. */
+  /** That of the record of a {@link Failure}, and the start of all its other names. */
   private final String name;
 
   private final Saga saga;
@@ -107,30 +106,27 @@ public final class Workflow<I> {
     each(state, List::of, action, failed);
   }
 
-  /** Adds a stage with an effect for each item, all at once, which ends when all have succeeded. */
+  /** Adds a stage that {@linkplain Join joins} an effect for each item. */
   public <T> void each(String state, Function<I, List<T>> items, Action<T> action, Action<T> undo) {
     Saga.Step step =
         saga.step(
             state,
             (tx, success) -> {
-              keep(tx, state, success);
-              return undo.of(tx, items.apply(inputOf(tx)).get(placeOf(success)));
+              keep(tx, state, success.index(), success);
+              return undo.of(tx, items.apply(inputOf(tx)).get(success.index()));
             },
-            (tx, outcome) -> {
-              if (!outcome.succeeded()) {
-                undo(tx);
-              } else if (saga.openSteps(tx) == 0) {
-                goOnAfter(tx, state);
-              }
-            });
+            (tx, refusal) -> undo(tx));
+    Saga.Steps join = saga.join(state, (tx, successes) -> goOnAfter(tx, state));
     Consumer<Transaction> begin =
         tx -> {
-          List<T> all = items.apply(inputOf(tx));
-          for (int place = 0; place < all.size(); place++) {
-            step.start(tx, action.of(tx, all.get(place)), Integer.toString(place));
+          List<Saga.Part> parts = new ArrayList<>();
+          for (T item : items.apply(inputOf(tx))) {
+            parts.add(step.with(action.of(tx, item)));
           }
-          if (all.isEmpty()) {
+          if (parts.isEmpty()) {
             goOnAfter(tx, state);
+          } else {
+            join.start(tx, parts);
           }
         };
     add(new Stage(state, false, begin));
@@ -138,23 +134,25 @@ public final class Workflow<I> {
 
   /** The same as a final stage, which leads to the state {@code failed} if any is refused. */
   public <T> void each(String state, Function<I, List<T>> items, Action<T> action, String failed) {
-    String handler = name + "/" + state;
-    registry.outcome(handler, (tx, outcome) -> onFinalOutcome(tx, outcome, failed));
+    Function<Transaction, List<Integer>> places =
+        tx ->
+            tx.get(name, Failure.class)
+                .map(Failure::refused)
+                .orElseGet(
+                    () -> IntStream.range(0, items.apply(inputOf(tx)).size()).boxed().toList());
+    Join join =
+        Join.declare(
+            registry,
+            flow.name() + "/" + state,
+            (tx, outcomes) -> onAnswered(tx, state, places.apply(tx), outcomes, failed));
     Consumer<Transaction> begin =
         tx -> {
           List<T> all = items.apply(inputOf(tx));
-          List<Integer> places =
-              tx.get(name, Attempt.class)
-                  .map(Attempt::refused)
-                  .orElseGet(() -> IntStream.range(0, all.size()).boxed().toList());
-          for (int place : places) {
-            Effect effect = action.of(tx, all.get(place));
-            if (effect.handler() != null || effect.name() != null) {
-              throw new IllegalArgumentException("a step's effect takes no then or named");
-            }
-            tx.emit(effect.then(handler, Integer.toString(place)));
+          if (all.isEmpty()) {
+            goOnAfter(tx, state);
+          } else {
+            join.emit(tx, places.apply(tx).stream().map(it -> action.of(tx, all.get(it))).toList());
           }
-          onProgress(tx, new Attempt(state, places.size(), List.of()), failed);
         };
     add(new Stage(state, true, begin));
   }
@@ -192,9 +190,9 @@ public final class Workflow<I> {
 
   /** Emits a failed final stage's refused effects again, and returns the state. Or it refuses. */
   public String retry(Transaction tx) {
-    Attempt failed =
-        tx.get(name, Attempt.class)
-            .filter(it -> it.open == 0)
+    Failure failed =
+        tx.get(name, Failure.class)
+            .filter(it -> !it.stage.equals(flow.of(tx)))
             .orElseThrow(() -> Refusal.conflict("the " + flow.name() + " is " + flow.of(tx)));
     goTo(tx, indexOf(failed.stage));
     return flow.of(tx);
@@ -212,23 +210,22 @@ public final class Workflow<I> {
     return resultOf(records, flow.initial(), inputType).orElseThrow();
   }
 
-  private void onFinalOutcome(Transaction tx, Outcome outcome, String failed) {
-    Attempt it = tx.get(name, Attempt.class).orElseThrow();
-    keep(tx, it.stage, outcome);
-    Stream<Integer> own = outcome.succeeded() ? Stream.of() : Stream.of(placeOf(outcome));
-    List<Integer> refused = Stream.concat(it.refused.stream(), own).toList();
-    onProgress(tx, new Attempt(it.stage, it.open - 1, refused), failed);
-  }
-
-  private void onProgress(Transaction tx, Attempt it, String failed) {
-    if (it.open == 0 && it.refused.isEmpty()) {
-      tx.delete(name);
-      goOnAfter(tx, it.stage);
-    } else {
-      tx.put(name, it);
-      if (it.open == 0) {
-        enter(tx, failed);
+  private void onAnswered(
+      Transaction tx, String state, List<Integer> places, List<Outcome> outcomes, String failed) {
+    List<Integer> refused = new ArrayList<>();
+    for (Outcome outcome : outcomes) {
+      if (outcome.succeeded()) {
+        keep(tx, state, places.get(outcome.index()), outcome);
+      } else {
+        refused.add(places.get(outcome.index()));
       }
+    }
+    if (refused.isEmpty()) {
+      tx.delete(name);
+      goOnAfter(tx, state);
+    } else {
+      tx.put(name, new Failure(state, refused));
+      enter(tx, failed);
     }
   }
 
@@ -243,8 +240,8 @@ public final class Workflow<I> {
     stages.add(stage);
   }
 
-  private void keep(Transaction tx, String state, Outcome outcome) {
-    if (outcome.succeeded() && placeOf(outcome) == 0) {
+  private void keep(Transaction tx, String state, int place, Outcome outcome) {
+    if (place == 0) {
       tx.put(name + "/" + state, outcome.body(byte[].class));
     }
   }
@@ -275,9 +272,5 @@ public final class Workflow<I> {
 
   private int indexOf(String state) {
     return stages.stream().map(Stage::state).toList().indexOf(state);
-  }
-
-  private static int placeOf(Outcome outcome) {
-    return Integer.parseInt(outcome.context());
   }
 }

@@ -52,7 +52,7 @@ record HistoryRoutes(RecordPages pages) {
     ObjectNode document = ReplyJson.JSON.createObjectNode();
     ArrayNode runs = document.putArray("runs");
     for (JsonNode record : page.path("records")) {
-      runs.add(runIn(record.path("value").path("text").asText()));
+      linesIn(record.path("value").path("text").asText()).forEach(it -> runs.add(runOf(it)));
       if (page.path("more").asBoolean()) {
         document.put(
             "next", record.path("name").asText().substring(ReservedNames.HISTORY.length()));
@@ -62,13 +62,16 @@ record HistoryRoutes(RecordPages pages) {
   }
 
   /** An application can write anything under these names, which must not hide the other lines. */
-  private static ObjectNode runIn(String stored) {
-    JsonNode line;
+  private static Iterable<JsonNode> linesIn(String stored) {
     try {
-      line = ReplyJson.read(stored.getBytes(UTF_8));
+      JsonNode run = ReplyJson.read(stored.getBytes(UTF_8));
+      return run.path("lines").isEmpty() ? List.of(run) : run.path("lines");
     } catch (UncheckedIOException notJson) {
-      line = ReplyJson.JSON.missingNode();
+      return List.of(ReplyJson.JSON.missingNode());
     }
+  }
+
+  private static ObjectNode runOf(JsonNode line) {
     ObjectNode run =
         ReplyJson.JSON
             .createObjectNode()
