@@ -80,6 +80,7 @@ async def shop(order: str) -> None:
 async def read_state(order: str) -> Any:
     got = await ask(order, "GET", f"/v1/apps/market/{order}/state")
     if got["s"] == 200:
+        orders[order]["seen"] = got["r"]["result"]
         log(e="state", order=order, state=got["r"]["result"], n=got["n"], t0=got["t0"], t1=got["t1"], last=is_last())
     return got["s"] == 200 and got["r"]["result"]
 
@@ -112,9 +113,11 @@ async def read_stock(sku: str) -> bool:
 
 async def support() -> None:
     """Reads some states just before and after a listing, so that a lag of any length would show."""
-    some = {recent(names) for _ in range(6)}
+    listed = rng.choice([LISTED[0], *LISTED])
+    known = [order for order in names if orders[order].get("seen") == listed]
+    some = {*known[-2:], rng.choice(names), *(recent(names) for _ in range(4))}
     await asyncio.gather(*map(read_state, some), read_history(min(some)))
-    await read_list(rng.choice([LISTED[0], *LISTED]))
+    await read_list(listed)
     await asyncio.gather(*map(read_state, some), read_history(min(some)))
 
 
