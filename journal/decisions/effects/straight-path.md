@@ -22,7 +22,7 @@ In a calm profile at 80,000 orders a second, the outbox, its ports and `server/d
 
 | Never a slot | Promoted |
 |---|---|
-| It has a name or a deadline, cannot be repeated, or a lost history may have had it | Any result but a first success, declines and duplicates included |
+| Its deadline is within a second, it cannot be repeated, or a lost history may have had it | Any result but a first success, declines and duplicates included |
 | A declared rate, a slowed service, or seven eighths of the concurrency in use | Its handler fails, or waits for the disk |
 | An idle destination that has no lease or confirmed round yet | A third party's answer waits a second for its handler, or the group is handed over |
 | A receiver's dry runs | A listing or a purge picks it; a checkpoint finds it unsent |
@@ -101,7 +101,7 @@ Two calm profiles at 80,000 orders a second, in µs an order. They ran 40 minute
 ## The price
 
 - Whole effects are now rare, so their code is optimised later, and the first outage or take-over after a start runs more of it in the quick compiler's version. That was not measured.
-- A whole effect's result is no longer fetched ahead with others, and nor is a marked one's row. That had gained about 0.4 µs an order, which applications lose whose calls all have names or deadlines.
+- A whole effect's result is no longer fetched ahead with others, and nor is a marked one's row. That had gained about 0.4 µs an order.
 
 ## Not built
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.engine.FakeServices.Service;
+import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
@@ -183,6 +184,57 @@ class StraightPathTest {
     assertThat(pay.calls).containsExactly("0", "3", "4");
     assertThat(count(Event.EFFECT_WITHDRAWN)).isEqualTo(2);
     assertThat(count(Event.SLOT_CLOSED)).isEqualTo(2);
+  }
+
+  @Test
+  void callsWithNamesAndDeadlinesStaySlotsAndLeaveNoRows() {
+    app.run(
+        tx -> {
+          tx.emit(handled(1).named("one"));
+          tx.emit(handled(2).notAfter(tx.now().plusSeconds(5)));
+          tx.emit(handled(3).named("one").notAfter(tx.now().plusSeconds(4)));
+        });
+    group.runSeconds(10);
+    group.checkpoint();
+
+    assertThat(handled).isEqualTo(numbers(1, 4));
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(3);
+    assertThat(
+            group.rows.scan(
+                SystemTable.EFFECT_NAMES.key().toArray(), SystemTable.EFFECT_NAMES.endKey(), 1))
+        .isEmpty();
+  }
+
+  @Test
+  void aCancellationStopsASlotBeforeItsFirstByte() {
+    pay.connectMillis = 500;
+    app.run(tx -> List.of(handled(1).named("one"), handled(2).named("two")).forEach(tx::emit));
+    app.run(tx -> tx.cancel("one"));
+    group.runSeconds(5);
+
+    assertThat(pay.calls).containsExactly("0", "2");
+    assertThat(count(Event.EFFECT_WITHDRAWN)).isOne();
+    assertThat(count(Event.SLOT_CLOSED)).isOne();
+  }
+
+  @Test
+  void soDoesItsOwnDeadlineThoughNoTickSeesIt() {
+    pay.connectMillis = 500;
+    app.run(
+        tx -> {
+          tx.emit(handled(1).notAfter(tx.now().plusSeconds(1000)));
+          tx.emit(handled(2).notAfter(tx.now().plusMillis(1500)));
+        });
+    assertThat(pay.sent).hasSize(3);
+    group.wallMillis += 2000;
+
+    assertThat(pay.sent)
+        .map(it -> it.stop().stops(it.sequence()))
+        .containsExactly(false, false, true);
+  }
+
+  private static Effect handled(int number) {
+    return Effect.call("pay", "/charge", number).then(Scripted.OUTCOME, Integer.toString(number));
   }
 
   @Test

@@ -269,6 +269,8 @@ public final class DestinationQueue {
     }
     if (!straight.tryEmit(row, rowHashes, own, mayEmitSlot)) {
       emit(row).prepareHandler(rowHashes, own);
+    } else if (row.intent().terms() != null) {
+      withdrawals.onEmitted(sequences.issued(), row);
     }
     return sequences.issued();
   }
@@ -314,7 +316,7 @@ public final class DestinationQueue {
     table.add(effect);
     table.counts().emitted++;
     if (effect.hasTerms) {
-      withdrawals.onEmitted(effect);
+      withdrawals.onEmitted(sequence, row);
     }
     if (begun) {
       if (effect.needsOperator()) {
@@ -609,7 +611,7 @@ public final class DestinationQueue {
       }
     }
     if (effect.hasTerms) {
-      withdrawals.removeRows(effect);
+      withdrawals.removeRows(effect.sequence, effect.row());
     }
     heldNames.onClosing(effect.row());
     if (effect.hasHandler
@@ -626,7 +628,11 @@ public final class DestinationQueue {
   boolean close(AnsweredCall outcome) {
     if (!(outcome instanceof Slot slot && slots.isTaken(slot))) {
       return close(requireNonNull(table.get(outcome.sequence())));
-    } else if (slot.holdsName) {
+    }
+    if (slot.hasTerms) {
+      withdrawals.removeRows(slot.sequence(), slot.row());
+    }
+    if (slot.holdsName) {
       heldNames.onClosing(slot.row());
     }
     return acknowledgements.close(slot);

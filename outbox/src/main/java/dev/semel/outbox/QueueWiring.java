@@ -138,6 +138,7 @@ final class QueueWiring {
             ports,
             view.counters(),
             log,
+            number,
             view.dueIndex().queue(DueKind.DEADLINE, number),
             progress,
             this::onNeverTaken);

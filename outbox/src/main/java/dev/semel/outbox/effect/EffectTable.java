@@ -41,7 +41,7 @@ public final class EffectTable {
     this.commands = commands;
     this.named = named;
     this.memory = memory;
-    this.slots = new SlotTable(commands, memory);
+    this.slots = new SlotTable(commands, named, memory);
   }
 
   public SlotTable slots() {

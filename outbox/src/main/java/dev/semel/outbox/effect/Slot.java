@@ -19,6 +19,7 @@ public final class Slot implements AnsweredCall {
   private final int destination;
   private final boolean hasHandler;
   public final boolean holdsName;
+  public final boolean hasTerms;
   final int bytes;
   private final EffectRow row;
   private final int[] rowHashes;
@@ -49,6 +50,7 @@ public final class Slot implements AnsweredCall {
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
     holdsName = row.onceName() != null;
+    hasTerms = row.intent().terms() != null;
     bytes = row.openBytes();
   }
 

@@ -30,6 +30,7 @@ public final class SlotTable {
   }
 
   private final OpenCommands commands;
+  private final NamedEffects named;
   private final MemoryShare memory;
 
   private final SlotPages pages = new SlotPages();
@@ -47,7 +48,8 @@ public final class SlotTable {
   /** Runs are sent in order, so this tells a sent slot without a look at its run. */
   private long sentThrough;
 
-  SlotTable(OpenCommands commands, MemoryShare memory) {
+  SlotTable(OpenCommands commands, NamedEffects named, MemoryShare memory) {
+    this.named = named;
     this.commands = commands;
     this.memory = memory;
   }
@@ -117,6 +119,9 @@ public final class SlotTable {
     slot.run.bytes += slot.bytes;
     memory.add(slot.bytes);
     commands.add(slot.commandId());
+    if (slot.hasTerms) {
+      named.add(this, slot);
+    }
   }
 
   /** Notes that the first unsent run is being sent, and returns its calls. */
@@ -259,6 +264,9 @@ public final class SlotTable {
   private boolean remove(Slot slot) {
     pages.remove(slot.sequence());
     memory.add(-slot.bytes);
+    if (slot.hasTerms) {
+      named.remove(this, slot);
+    }
     if (slot.isAnswered()) {
       memory.addAnswer(-slot.answer().body().length);
     }

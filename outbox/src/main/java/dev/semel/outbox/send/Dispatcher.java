@@ -439,7 +439,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     ports.sender().send(destinationState.channel(), protocol.call(effect, stopOf(effect)), this);
   }
 
-  private CallStop stopOf(OpenEffect effect) {
+  CallStop stopOf(OpenEffect effect) {
     Terms deadline = fates.deadlineOf(effect);
     StoppedCalls stopped = destinationState.stoppedCalls();
     return deadline == null ? stopped : stopped.orOverdue(ports, deadline);

@@ -7,6 +7,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Nonce;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class StraightPath implements Dispatcher.Successes {
   /** A run is sent at once, so this bounds how far it can exceed a limit of time or memory. */
   private static final int LONGEST_RUN = 64;
+
+  /** A deadline that passes stops its whole run, so a nearer one gets no slot. */
+  private static final long LEAST_MILLIS_LEFT = 1000;
 
   /** A run ordinarily waits for one turn of its loop, which is shorter than this. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -110,7 +114,7 @@ public final class StraightPath implements Dispatcher.Successes {
     long sequence = sequences.issued() + 1;
     SlotRun run = slots.lastUnsentRun();
     EffectRow row;
-    if (run != null && continues(run, sequence)) {
+    if (run != null && continues(run, sequence, decided)) {
       EffectRow first = run.sample.row();
       row = isFenced ? decided : decided.marked(first.nonce(), first.progress());
     } else {
@@ -140,17 +144,30 @@ public final class StraightPath implements Dispatcher.Successes {
     return row.progress() instanceof EffectProgress.Plain plain
         && plain.dueMillis() == 0
         && row.repeats() == 0
-        && row.intent().terms() == null
+        && !isDueSoon(row.intent().terms())
         && !row.intent().hasChosenKey()
         && (isFenced || destination.honoursKey(row.intent()))
         && !fates.histories().mayHaveSent(row);
   }
 
-  private boolean continues(SlotRun run, long sequence) {
+  private boolean isDueSoon(@Nullable Terms terms) {
+    return terms != null
+        && terms.hasDeadline()
+        && ports.agreedTime().mayHavePassed(terms.notAfterMillis() - LEAST_MILLIS_LEFT);
+  }
+
+  /** A run is checked by its sample's deadline alone, so none of its calls has an earlier one. */
+  private boolean continues(SlotRun run, long sequence, EffectRow row) {
     CallRun calls = run.calls();
     return run.sample.op() == log.tipOp()
         && calls.sequence(calls.size()) == sequence
-        && calls.size() < LONGEST_RUN;
+        && calls.size() < LONGEST_RUN
+        && (row.intent().terms() == null || deadlineOf(row) >= deadlineOf(run.sample.row()));
+  }
+
+  private static long deadlineOf(EffectRow row) {
+    Terms terms = row.intent().terms();
+    return terms != null && terms.hasDeadline() ? terms.notAfterMillis() : Long.MAX_VALUE;
   }
 
   /** Whether a run has committed, and waits for its calls. */
@@ -193,7 +210,7 @@ public final class StraightPath implements Dispatcher.Successes {
   }
 
   private void send(SlotRun run) {
-    EffectCall first = protocol.call(run.sample, destinationState.stoppedCalls());
+    EffectCall first = protocol.call(run.sample, dispatcher.stopOf(run.sample));
     CallRun calls = slots.sendFirstRun();
     lastRunSize = calls.size();
     permits.takeExempt(calls.size());

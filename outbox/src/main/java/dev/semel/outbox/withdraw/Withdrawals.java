@@ -6,6 +6,7 @@ import dev.semel.calls.CallEvent;
 import dev.semel.format.CommandId;
 import dev.semel.format.GroupField;
 import dev.semel.format.effect.EffectName;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.OpenEffect;
@@ -30,17 +31,18 @@ public record Withdrawals(
     PrimaryPorts ports,
     Counters counters,
     DecisionLog log,
+    int destination,
     DueQueue deadlines,
     ProgressLog progress,
     LongConsumer onWithdrawn) {
-  /** Adds an effect's rows to the entry that emits it. */
-  public void onEmitted(OpenEffect effect) {
-    EffectName name = EffectName.of(effect.row());
+  /** Adds the rows of an effect with terms to the entry that emits it. */
+  public void onEmitted(long sequence, EffectRow row) {
+    EffectName name = EffectName.of(row);
     if (name != null) {
-      log.entry().insert(name.keyOf(effect.destination(), effect.sequence), new byte[0]);
+      log.entry().insert(name.keyOf(destination, sequence), new byte[0]);
     }
-    if (termsOf(effect).hasDeadline()) {
-      deadlines.add(termsOf(effect).notAfterMillis(), idOf(effect), new byte[0]);
+    if (termsOf(row).hasDeadline()) {
+      deadlines.add(termsOf(row).notAfterMillis(), idOf(sequence), new byte[0]);
     }
   }
 
@@ -48,20 +50,19 @@ public record Withdrawals(
    * Removes them, in the entry that closes or cancels it. A purge may have cancelled an effect that
    * closes only after the stores have erased its key, so they must then erase again.
    */
-  public void removeRows(OpenEffect effect) {
-    if (effect.row().isCancelled()) {
-      if (CommandId.seconds(effect.row().commandId())
-          < log.groupFields().number(GroupField.LAST_ERASURE)) {
+  public void removeRows(long sequence, EffectRow row) {
+    if (row.isCancelled()) {
+      if (CommandId.seconds(row.commandId()) < log.groupFields().number(GroupField.LAST_ERASURE)) {
         log.requestErasure(Erasure.noFamily());
       }
       return;
     }
-    EffectName name = EffectName.of(effect.row());
+    EffectName name = EffectName.of(row);
     if (name != null) {
-      log.entry().delete(name.keyOf(effect.destination(), effect.sequence), Row.PERMANENT);
+      log.entry().delete(name.keyOf(destination, sequence), Row.PERMANENT);
     }
-    if (termsOf(effect).hasDeadline()) {
-      deadlines.remove(termsOf(effect).notAfterMillis(), idOf(effect));
+    if (termsOf(row).hasDeadline()) {
+      deadlines.remove(termsOf(row).notAfterMillis(), idOf(sequence));
     }
   }
 
@@ -80,7 +81,7 @@ public record Withdrawals(
 
   /** Logs that the effect is cancelled. */
   public void cancel(OpenEffect effect) {
-    removeRows(effect);
+    removeRows(effect.sequence, effect.row());
     progress.amendWithinDecision(effect, effect.row().cancelled());
     log.sealIfFull();
   }
@@ -94,11 +95,11 @@ public record Withdrawals(
     counters.count(Counters.Event.EFFECT_WITHDRAWN);
   }
 
-  private static Terms termsOf(OpenEffect effect) {
-    return Objects.requireNonNullElseGet(effect.row().intent().terms(), () -> new Terms("", 0));
+  private static Terms termsOf(EffectRow row) {
+    return Objects.requireNonNullElseGet(row.intent().terms(), () -> new Terms("", 0));
   }
 
-  private static byte[] idOf(OpenEffect effect) {
-    return new ByteWriter(10).varint(effect.sequence).toArray();
+  private static byte[] idOf(long sequence) {
+    return new ByteWriter(10).varint(sequence).toArray();
   }
 }

@@ -209,6 +209,7 @@ final class PrimaryCost {
     private long commit;
     private long round;
     private long confirmedRound;
+    private int level;
     private final long[] highestSequences = new long[8];
 
     private final int number;
@@ -228,7 +229,8 @@ final class PrimaryCost {
       confirmedRound = round;
       primary.onProgress();
       if (turn % (10 / TURN_MILLIS) == 0) {
-        primary.offerFeatureLevel(Engine.FEATURE_LEVEL);
+        int offered = primary.offerFeatureLevel(Engine.FEATURE_LEVEL);
+        level = offered == Integer.MAX_VALUE ? 0 : offered;
         primary.tick();
       }
     }
@@ -244,6 +246,9 @@ final class PrimaryCost {
     }
 
     void submit() {
+      if (level < Engine.FEATURE_LEVEL) {
+        return; // A join would be refused.
+      }
       for (int i = 0; i < REGISTERED_A_TURN && registered < Shop.CUSTOMERS; i++) {
         primary.submit(shop.register(registered++), PrimaryCost::expectSuccess);
       }
