@@ -114,4 +114,4 @@ Two calm profiles at 80,000 orders a second, in µs an order. They ran 40 minute
 ## Tests
 
 `StraightPathTest`, `SlotPagesTest` and `CallRunsTest`. An ordinary run of the simulator emits about 80 effects, of which 17 are slots. So every eighth seed also runs with ample limits and twelve times the requests, and makes about 155. Ample limits alone had made only 7, which we noticed late. `TrueCounts` checks the calls in flight.
-Seed 1 catches the planted mistakes 72a to 72e and 72h. 150 seeds missed 72f and 72g, in which a slot keeps no records or ignores a restart, so each names a test. Mistake 23, a call with no deadline, now takes until seed 395.
+Seed 1 catches the planted mistakes 72a to 72e. 150 seeds missed 72f and 72g, in which a slot keeps no records or ignores a restart, so each names a test. Mistake 23, a call with no deadline, now takes until seed 395.
