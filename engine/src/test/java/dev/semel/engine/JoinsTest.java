@@ -68,8 +68,8 @@ class JoinsTest extends RestoreFixture {
 
   @Test
   void aSuccessThatWaitsForLongIsKeptThroughAFailOver() {
-    join(100, 5000, 200);
-    group.runSeconds(2);
+    join(100, 9000, 200);
+    group.runSeconds(5);
     assertThat(group.openEffects()).isEqualTo(2);
     group.checkpoint();
     group.newView().runSeconds(30);
@@ -146,7 +146,7 @@ class JoinsTest extends RestoreFixture {
   void aPurgeTellsAnOperatorOfTheSuccessThatItErases() {
     pay.instead = body -> body.equals("1") ? FakeServices.REFUSED : null;
     join(0, 1);
-    group.runSeconds(3);
+    group.runSeconds(5);
     app.run(Transaction::purge);
     group.runSeconds(30);
 
@@ -164,8 +164,8 @@ class JoinsTest extends RestoreFixture {
           note(tx, outcome);
           tx.emit(call(7));
         };
-    join(100, 5000, 4000);
-    group.runSeconds(2);
+    join(100, 9000, 8000);
+    group.runSeconds(5);
     long middle = moment();
     group.runSeconds(10);
 
@@ -173,7 +173,7 @@ class JoinsTest extends RestoreFixture {
     resume();
 
     assertThat(heard()).isEqualTo("whole 0:200 1:200 2:200;");
-    assertThat(pay.calls).containsOnlyOnce("100", "5000", "4000", "7");
+    assertThat(pay.calls).containsOnlyOnce("100", "9000", "8000", "7");
     assertThat(group.unknownEffects()).isZero();
   }
 

@@ -81,6 +81,9 @@ public final class DestinationQueue {
    */
   private static final long SLOT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A receiver keeps its answer, so only memory limits its wait for a join's slower calls. */
+  private static final long FENCED_HOLD_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** A take-over's answers wait beside new requests for this long, and then count as late. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -680,11 +683,7 @@ public final class DestinationQueue {
    */
   private void logLateAnswers(long nowNanos) {
     boolean full = table.memory().isFull();
-    if (slots.held() > 0
-        && (full || Math.abs(nowNanos - heldCheckedNanos) >= SLOT_PATIENCE_NANOS / 4)) {
-      heldCheckedNanos = nowNanos;
-      slots.promoteHeld(it -> full || nowNanos - it.answeredNanos() >= SLOT_PATIENCE_NANOS * 3 / 4);
-    }
+    promoteLongHeld(full, nowNanos);
     if ((fence == null || recovering)
         && acknowledgements.unlogged() > 0
         && !ports.diskRoom().isShort()) {
@@ -702,6 +701,15 @@ public final class DestinationQueue {
     }
     if (full) {
       acknowledgements.shed(effect -> scheduler.backOff(effect, 0));
+    }
+  }
+
+  /** It visits every slot, so it looks only four times in a held answer's longest wait. */
+  private void promoteLongHeld(boolean isMemoryFull, long nowNanos) {
+    long stepNanos = (fence == null ? SLOT_PATIENCE_NANOS : FENCED_HOLD_NANOS) / 4;
+    if (slots.held() > 0 && (isMemoryFull || Math.abs(nowNanos - heldCheckedNanos) >= stepNanos)) {
+      heldCheckedNanos = nowNanos;
+      slots.promoteHeld(it -> isMemoryFull || nowNanos - it.answeredNanos() >= 3 * stepNanos);
     }
   }
 

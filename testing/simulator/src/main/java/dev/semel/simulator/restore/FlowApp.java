@@ -36,6 +36,7 @@ final class FlowApp implements RacingApp {
   private static final String UNDO = "undo";
   private static final String RELAY = "relay";
   private static final String INSPECT = "inspect";
+  private static final String INSPECT_RECORDS = "inspect-records";
 
   /** A bit for each outcome that the flow's handlers have yet to hear. */
   private static final String UNHEARD = "unheard";
@@ -96,6 +97,11 @@ final class FlowApp implements RacingApp {
   }
 
   @Override
+  public void inspectRecords(Client client) {
+    IntStream.range(0, flows.size()).forEach(it -> client.ask(keyOf(it), INSPECT_RECORDS, it));
+  }
+
+  @Override
   public boolean hasSentAny() {
     return !done.isEmpty();
   }
@@ -129,6 +135,7 @@ final class FlowApp implements RacingApp {
                 steps.start(tx, effects.stream().map(it -> step.with(it, context)).toList());
           }
         });
+    command(registry, INSPECT_RECORDS, this::inspectRecords);
     command(registry, UNDO, (tx, _) -> saga.undo(tx));
     command(
         registry,
@@ -162,6 +169,17 @@ final class FlowApp implements RacingApp {
           handler.accept(tx, input);
           return 0;
         });
+  }
+
+  /** A join that has been heard in part has a record until it ends. */
+  private void inspectRecords(Transaction tx, int number) {
+    Flow flow = flows.get(number);
+    int unheard = Integer.bitCount(tx.get(UNHEARD, Integer.class).orElse(0));
+    if (flow.kind != Kind.SAGA
+        && unheard % flow.steps.size() != 0
+        && tx.names("~join/", null, 1).isEmpty()) {
+      history.fail(new Violation(HEARD_ONCE, tx.key() + " has ended with outcomes unheard"));
+    }
   }
 
   private void onSuccess(Transaction tx, List<Outcome> outcomes) {

@@ -100,6 +100,9 @@ public final class OnceRun {
     if (isSettled() && hasNothingOpen()) {
       app.inspect(this::ask);
     }
+    if (!inWorker) {
+      app.inspectRecords(this::ask);
+    }
     history.runFor(World.SECOND);
   }
 

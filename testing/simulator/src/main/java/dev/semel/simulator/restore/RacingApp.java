@@ -17,4 +17,7 @@ interface RacingApp extends Application, Checker {
 
   /** Sends the commands that check a cluster in which nothing is open. */
   default void inspect(Client client) {}
+
+  /** Sends those that list records, which no worker can. They hold whatever is open. */
+  default void inspectRecords(Client client) {}
 }
