@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import functools
 import hmac
 import json
 import time
@@ -121,6 +122,15 @@ async def support() -> None:
     await asyncio.gather(*map(read_state, some), read_history(min(some)))
 
 
+async def settle(node: int, effect: Json) -> bool:
+    """One try. If it fails, the next listing shows the effect again."""
+    status, number = answers.get(effect["idempotencyKey"], (0, 0) if effect["repeatable"] else (402, -1))
+    verb = f"resolve?outcome={'succeeded' if status == 200 else 'refused&expect=unknown'}&status={status}&"
+    target = f"/v1/effects/{effect['id']}/{verb if status else 'repeat?'}repeats={effect['repeats']}"
+    await ask(None, "POST", target, json.dumps({"n": number}).encode() * bool(status), seconds=3, among=[node])
+    return True
+
+
 async def attend() -> int:
     """Settles what is unknown by the providers' records, and gives how much is still open."""
     left = 0
@@ -134,11 +144,8 @@ async def attend() -> int:
         )
         for message in messages["r"]["messages"]:
             await ask(None, "POST", f"/v1/messages/{message['id']}/repeat", among=[messages["n"]])
-        for effect in (each for each in effects["r"]["effects"] if each["state"] == "unknown"):
-            status, number = answers.get(effect["idempotencyKey"], (0, 0) if effect["repeatable"] else (402, -1))
-            verb = f"resolve?outcome={'succeeded' if status == 200 else 'refused&expect=unknown'}&status={status}&"
-            target = f"/v1/effects/{effect['id']}/{verb if status else 'repeat?'}repeats={effect['repeats']}"
-            await ask(None, "POST", target, json.dumps({"n": number}).encode() * bool(status), among=[effects["n"]])
+        unknown = [each for each in effects["r"]["effects"] if each["state"] == "unknown"]
+        await each_of(unknown, functools.partial(settle, effects["n"]))
     if not state.get("restoring"):
         await ask(None, "POST", "/v1/release", seconds=3)
     return left

@@ -17,3 +17,5 @@ The list of excused rules is deleted, with the code that read it.
 **The marketplace has its own client and rules** (`--market`), for histories, lists and the order of events. A list is judged under load too: an order enters a state once, so equal reads of its state before and after a listing prove whether it must be there. All 15 planted errors are caught. One was missed at first, because it was planted at a time after the read that should have followed it.
 
 **It is not in `bin/test`.** A run takes 3 minutes, and needs root and loop devices.
+
+**A run of the marketplace failed once, by its own operator.** After three lossy restores every follow-on is unknown, and the operator settled them one at a time, so orders were still moving when the drain's 150 s ended. The lists were exact. It now settles 48 at once, and the same seed passes under the same limits.

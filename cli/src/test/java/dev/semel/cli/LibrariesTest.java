@@ -241,7 +241,7 @@ class LibrariesTest extends BazaarTest {
     stopCluster();
     List<Path> later = archivedStreams().stream().filter(it -> !before.contains(it)).toList();
     Map<Path, List<Path>> byStream = later.stream().collect(groupingBy(Path::getParent));
-    for (Path lost : Collections.max(byStream.values(), Comparator.comparing(List::size))) {
+    for (Path lost : Collections.max(byStream.values(), Comparator.comparingInt(List::size))) {
       Files.delete(lost);
     }
 

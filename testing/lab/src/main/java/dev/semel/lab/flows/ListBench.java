@@ -3,6 +3,7 @@ package dev.semel.lab.flows;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
 import dev.semel.lab.testbed.Testbed;
 import dev.semel.lab.testbed.TrialContext;
@@ -13,6 +14,7 @@ import dev.semel.server.security.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,8 @@ public final class ListBench implements AutoCloseable {
 
   /** A primary keeps a range that it has read for 10 s, so each of these pages is read afresh. */
   private static final int SECONDS_BETWEEN_PAGES = 12;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final EventLoopGroup loops = Transport.loops("lists", 1);
   private final List<Long> pageMillis = new ArrayList<>();
@@ -87,8 +91,11 @@ public final class ListBench implements AutoCloseable {
   }
 
   private JsonNode page(String query) {
-    byte[] body = support.ask(cluster.nodes().getFirst(), "GET", LIST + query, new byte[0]).join();
-    return StatusJson.read(body, JsonNode.class);
+    HttpResponse page = support.get(cluster.nodes().getFirst(), LIST + query, PATIENCE).join();
+    if (page.status() != 200) {
+      throw new IllegalStateException("a page was refused: " + OperatorClient.detail(page));
+    }
+    return StatusJson.read(page.body(), JsonNode.class);
   }
 
   private static String keyOf(int number) {
