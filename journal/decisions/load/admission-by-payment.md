@@ -18,7 +18,7 @@ Owed work is done in order. So the *debt* is just the requests that have run sin
 |---|---|
 | While owed work is less late than half of the *aim*, requests get all the time that they want | So a burst that the loop can carry never waits. |
 | After that, a turn runs *paid* × (2 − debt ÷ aim) requests | The debt is measured in the time that it would take to pay. |
-| The aim is 500 ms | It is 50 in an overload, and once the queue has stood for a second. |
+| The aim is 500 ms | It is 50 in an overload, and once the queue has stood for a second. After a take-over it is twice as much, as credit allowed then. |
 | An overload begins when the queue holds 3 s of work and grows | 0.7 s are enough if it grows faster than the loop was serving, or has stood for 8 s. |
 | It ends after 400 ms of keeping up, with no refusal between | Meanwhile a request that a turn leaves over is refused after 4 ms. |
 
@@ -29,7 +29,7 @@ Gone are the usual rate, the credit, the rate that a moving or new primary broug
 
 ## In the model
 
-`AdmissionTest` kept all its limits. Its script for a group that moves no longer announces a rate, which makes it stricter. It has four new scripts. Credit fails the two that it was given: a burst, and an overload that must leave owed work prompt.
+`AdmissionTest` kept all its limits. Its script for a group that moves no longer announces a rate, which makes it stricter. It has five new scripts. Credit fails the two that it was given: a burst, and an overload that must leave owed work prompt.
 
 | At three times the capacity: goodput; p99 of the admitted; owed work's lateness, in ms | Credit | By payment |
 |---|---|---|

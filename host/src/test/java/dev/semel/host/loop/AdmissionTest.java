@@ -116,6 +116,15 @@ class AdmissionTest {
   }
 
   @Test
+  void theBacklogOfATakeOverHoldsNoRequestBackForHalfASecond() {
+    Admission admission = new Admission(0);
+    admission.onNewPrimary(0);
+    long nanos = MILLISECONDS.toNanos(490);
+    assertThat(admission.beforeHandlers(nanos, nanos).requests.leftNanos())
+        .isGreaterThan(MILLISECONDS.toNanos(1));
+  }
+
+  @Test
   void aPauseOfSecondsIsNoOverload() {
     cluster.run(0.6, 5);
     cluster.pause(0, 2_000);
