@@ -65,6 +65,7 @@
 | [Measuring against Aeron Cluster and PostgreSQL](speed/peers.md) | latest |
 | [One hot group, and 200,000 effects in doubt](speed/one-hot-group.md) | latest |
 | [Slow calls at a checkpoint](speed/slow-calls-at-a-checkpoint.md) | latest |
+| [The JVM's options at full size](speed/jvm-options-at-the-peak.md) | latest |
 | [What a checkpoint costs, part by part](speed/what-a-checkpoint-costs.md) | latest |
 | [What a primary spends on an order](speed/a-primarys-work.md) | latest |
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
