@@ -63,6 +63,7 @@
 |---|---|
 | [Groups that went round the cluster, and five machines that do not hold the peak](speed/five-machines.md) | latest |
 | [Measuring against Aeron Cluster and PostgreSQL](speed/peers.md) | latest |
+| [Messages on a cold cluster](speed/messages-on-a-cold-cluster.md) | latest |
 | [One hot group, and 200,000 effects in doubt](speed/one-hot-group.md) | latest |
 | [Slow calls at a checkpoint](speed/slow-calls-at-a-checkpoint.md) | latest |
 | [The JVM's options at full size](speed/jvm-options-at-the-peak.md) | latest |
@@ -71,6 +72,7 @@
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
 | [What bounds the engine](speed/what-bounds-the-engine.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
+| [What five nodes allocate at the peak](speed/allocation-at-the-peak.md) | latest |
 | [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
 | [What the loops do outside handlers](speed/what-a-turn-costs.md) | latest |
 | [What the nine rules cost](speed/the-price-of-level-12.md) | latest |

@@ -21,13 +21,13 @@ import org.junit.jupiter.api.io.TempDir;
  * docs/performance.md, and then put the new count here.
  */
 class OrderCountsTest {
-  private static final double ALLOCATED_BYTES = 21_800;
+  private static final double ALLOCATED_BYTES = 21_200;
   private static final double LOGGED_BYTES = 729;
   private static final double STORE_READS = 4;
 
   // These are a backup's.
   private static final double SENT_BYTES = 722;
-  private static final double BACKUP_ALLOCATED_BYTES = 1_500;
+  private static final double BACKUP_ALLOCATED_BYTES = 1_410;
   private static final double STORED_BYTES = 521;
 
   private static final int SLICES = 10;
