@@ -65,6 +65,16 @@ This was the draft with the first and the last of those three faults, which were
 So lateness fell far less than in the model. The host's stalls set that figure, and a loop that waits for processors aims at up to 150 ms.
 The run says nothing about a burst, or about recovery. It also showed loops of one node far from even: one refused thousands a second while its neighbours refused none. With 13 groups on four loops, one has a third more than the rest.
 
+The rule as it stands, but for the larger aim after a take-over, then ran `chaos --scenario overload` on 32 cores of a calm host. Each column is one run, with a clean audit.
+
+| | Credit | By payment |
+|---|---|---|
+| Orders settled in the 30 s of the overload | 126,700 | **139,400** |
+| Admitted commands at p99, where 50 ms are allowed | 107 ms | **57 ms, which still misses** |
+| A 429 at the median | 18 ms | 23 ms |
+| Refusals end after | 1 s | 1 s |
+| The ten seconds before, at a little over the capacity | About 3,800 attempts refused a second | None; the slowest waited 1.1 s |
+
 Refusing before a body is read was not built. By the two profiles a refusal costs about 5 µs, most of it TLS and HTTP/2, which an early refusal would pay too.
 Reading sockets is still bounded only by [the 50 ms for floods](floods.md). Connections that name no loop no longer go to the replication loop.
 

@@ -30,6 +30,23 @@ Each row is one run, with a clean audit. The load offered 300 orders in its seco
 An idle node now pays for one rehearsal at each start, about 15 s of CPU at low priority. That was the reason against it, and it is a small price beside the first row.
 The rehearsal also has a replication loop now, so that it loads and profiles the code between loops. That was not measured by itself.
 
+## The ahead-of-time cache, with profiles
+
+[An earlier trial](warming-up.md) trained the cache on the rehearsal. This one trained it on a real node, for 36 s of a load that climbed to 15,000 orders a second. The cache was 98 MB, and took 17 s of CPU to assemble.
+
+    -XX:AOTMode=record -XX:AOTConfiguration=node.conf                        # run a node, and stop it
+    -XX:AOTMode=create -XX:AOTConfiguration=node.conf -XX:AOTCache=node.aot  # with its options and class path
+    -XX:AOTCache=node.aot
+
+| The same climb, with the rehearsal at the start | Median wait in seconds 2 to 4, ms | First 429, second | Served in second 10 | 20 | 30 |
+|---|---|---|---|---|---|
+| No cache | 14 to 22 | 7 | 3,593 | 12,298 | 23,373 |
+| The cache | 10 to 12 | **20** | 6,860 | 27,267 | 30,432 |
+| The cache again, straight after the first row | 332 to 647 | 2 | 710 | 6,677 | 21,033 |
+
+**It gave the best cold start and nearly the worst, so it is not shown to help.** In the bad run the rehearsal took 38 s, not 16, and so ran beside the load. That was not traced; other work shared the machine's caches and memory.
+It was not shipped. Each build and JDK needs a cache of its own, and one that is trained on the benchmark's jar would flatter the benchmark.
+
 ## At full size
 
 Five nodes climbed to 80,000 orders a second in 20 s, with no preload. The hosts differ, and those of the new build were the worse: they withheld up to 7 cores.
