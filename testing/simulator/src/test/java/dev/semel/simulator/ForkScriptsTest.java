@@ -141,6 +141,7 @@ class ForkScriptsTest {
         archive.suffer(
             Trouble.DOWN, node -> node == old.node()); // It would read the archive as it starts.
     old.tamper(disk);
+    semel.run(SECOND / 10); // A heartbeat that was still on its way would prove the disk old.
     old.start();
     heal.run();
     semel.run(40 * SECOND);
