@@ -79,7 +79,7 @@ class PacedLoopTest {
     loop.setInterval(1);
     List<String> steps = new ArrayList<>();
     CompletableFuture<List<String>> done = new CompletableFuture<>();
-    loop.execute(
+    Runnable lastTurn =
         () -> {
           loop.schedule(() -> done.complete(List.copyOf(steps)), 0, SECONDS);
           loop.atEndOfTurn(
@@ -87,7 +87,8 @@ class PacedLoopTest {
                 steps.add("seal");
                 loop.execute(() -> steps.add("answer"));
               });
-        });
+        };
+    loop.execute(() -> loop.atEndOfTurn(lastTurn));
 
     assertThat(done.join()).containsExactly("seal", "answer");
   }
