@@ -61,4 +61,6 @@ Three nodes of `semel dev` with 64 groups ran from the package, on a busy machin
 | The first page of the list | 200 ms | 823 ms on cold nodes, and then 112 falling to 40 |
 | A history of one line | 50 ms | 13 to 45 ms |
 
-The whole list took 17 s.
+The whole list took 17 s. Those figures are of the lists by messages.
+
+**A million keys are still unmeasured.** Two runs of `bin/larkfield lists` filled the list, and then asked for their first page while cold nodes on a crowded machine kept orders waiting for over a second. One page took over 3 s, and the other was refused because a node did not answer. Whether the list had a part in that is not known. The lab now waits and asks again.

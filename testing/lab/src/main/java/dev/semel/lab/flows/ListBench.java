@@ -90,8 +90,13 @@ public final class ListBench implements AutoCloseable {
     var _ = loops.shutdownGracefully();
   }
 
+  /** Asks again while a group is busy, as a client would, and that time counts. */
   private JsonNode page(String query) {
-    HttpResponse page = support.get(cluster.nodes().getFirst(), LIST + query, PATIENCE).join();
+    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    HttpResponse page;
+    do {
+      page = support.get(cluster.nodes().getFirst(), LIST + query, PATIENCE).join();
+    } while ((page.status() == 503 || page.status() == 429) && System.nanoTime() - endNanos < 0);
     if (page.status() != 200) {
       throw new IllegalStateException("a page was refused: " + OperatorClient.detail(page));
     }
