@@ -64,3 +64,5 @@ Three nodes of `semel dev` with 64 groups ran from the package, on a busy machin
 The whole list took 17 s. Those figures are of the lists by messages.
 
 **A million keys are still unmeasured.** Two runs of `bin/larkfield lists` filled the list, and then asked for their first page while cold nodes on a crowded machine kept orders waiting for over a second. One page took over 3 s, and the other was refused because a node did not answer. Whether the list had a part in that is not known. The lab now waits and asks again.
+
+With 100,000 keys, three light nodes and 64 groups on that crowded machine, the list was exact, and its first page took 1,455 ms and then 273, 163 and 231. **So the 200 ms are not shown to be met.** A node runs only four listings at once, so a page takes several rounds of reads; that is the first thing to try.
