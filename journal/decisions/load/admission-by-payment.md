@@ -75,6 +75,14 @@ The rule as it stands, but for the larger aim after a take-over, then ran `chaos
 | Refusals end after | 1 s | 1 s |
 | The ten seconds before, at a little over the capacity | About 3,800 attempts refused a second | None; the slowest waited 1.1 s |
 
+Three nodes on 12 cores then ran the final rule at 22,000 orders a second, which is about 60% of what they can settle. It is one run with a clean audit, and no control.
+
+| | |
+|---|---|
+| 1.5 times the load for 5 s | No 429. The longest wait was 262 ms, and the next second was normal. |
+| Four busy threads for 6 s | No 429. The longest wait was 1,040 ms, and the next second was normal. |
+| 2.8 times the load for 12 s | About 36,000 settled a second. Refusals ended 10 s after it did, within a second of the load catching up with its schedule, which it had trailed by 4 s. |
+
 Refusing before a body is read was not built. By the two profiles a refusal costs about 5 µs, most of it TLS and HTTP/2, which an early refusal would pay too.
 Reading sockets is still bounded only by [the 50 ms for floods](floods.md). Connections that name no loop no longer go to the replication loop.
 

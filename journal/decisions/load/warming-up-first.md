@@ -43,8 +43,10 @@ The rehearsal also has a replication loop now, so that it loads and profiles the
 | No cache | 14 to 22 | 7 | 3,593 | 12,298 | 23,373 |
 | The cache | 10 to 12 | **20** | 6,860 | 27,267 | 30,432 |
 | The cache again, straight after the first row | 332 to 647 | 2 | 710 | 6,677 | 21,033 |
+| And a third time | 76 to 222 | 2, and the last in 15 | 6,242 | 29,075 | 30,024 |
 
-**It gave the best cold start and nearly the worst, so it is not shown to help.** In the bad run the rehearsal took 38 s, not 16, and so ran beside the load. That was not traced; other work shared the machine's caches and memory.
+**Two runs of three served the full rate by second 20, which no run without it did. But two of three began worse.** In those the rehearsal took 38 and 26 s, not 16, and so ran beside the load.
+We guess that the compiling which the profiles start at once starves it at its low priority, and that a node with the cache should not rehearse. Other work also shared the machine's caches and memory.
 It was not shipped. Each build and JDK needs a cache of its own, and one that is trained on the benchmark's jar would flatter the benchmark.
 
 ## At full size
