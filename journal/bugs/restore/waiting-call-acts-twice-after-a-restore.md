@@ -10,4 +10,6 @@ After `restore --at`, with default settings, a provider got a saga's undo and a 
 
 **Fix.** The effect keeps [a name and the doubts of the run that stored it](../../decisions/applications/libraries-for-flows.md#the-identity-of-a-waiting-effect).
 
+That left [five more cases](../../decisions/applications/libraries-for-flows.md#the-identity-of-a-waiting-effect), which are fixed too.
+
 **Test.** `LibrariesTest.aWaitingCallThatADroppedHistoryMadeIsNotMadeAgainByANewCommandsChain`, with a jar and with a worker.

@@ -52,7 +52,7 @@ So a stored effect is now treated as a timer is, as work that both histories owe
 
 Refusing messages as undos was weighed, and would have mended two cases of the five. The price of the rule is that `repeat --and-follow-ons` frees one waiting effect at a time. Letting it free the rest is wrong for a saga: a step that no other history made may be followed by an undo that one did make.
 
-It costs each waiting call a `once` name's row, and each run at a worker one hash and about 60 bytes. Neither was timed. `StoredEffectsTest` has the cases.
+It costs each waiting call a `once` name's row, and each run at a worker one hash and about 60 bytes. Neither was timed. `StoredEffectsTest` has the cases, and the simulator's `FlowApp` catches the planted mistake 73a.
 
 ## The cron libraries
 

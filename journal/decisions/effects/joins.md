@@ -25,7 +25,7 @@ Status: in force.
 
 `Gathering` is the only logic. A run has some outcomes in hand, and either keeps them in records of their key or gives them, with the kept ones, to the handler. It runs on the primary before any handler, so a worker is asked once for a whole join, and Java's test kit uses the same class.
 
-The shortcut is `HeldAnswers`. A success that is still a [slot](straight-path.md) waits as one, and the next run of its join takes it along. If that run has them all, no record is read or written. A held slot is promoted by everything that promotes an answered slot, after 0.75 to 1 s, and when its run fails or must wait. It then has its own run. A held answer is not logged, so a fail-over repeats the call under its key or asks its receiver, as for any answer whose handler is late.
+The shortcut is `HeldAnswers`. A success that is still a [slot](straight-path.md) waits as one, and the next run of its join takes it along. If that run has them all, no record is read or written. A held slot is promoted by everything that promotes an answered slot, after about 1 s at a third party or 4 s at a fenced receiver, and when its run fails or must wait. It then has its own run. A held answer is not logged, so a fail-over repeats the call under its key or asks its receiver, as for any answer whose handler is late.
 
 ## The attack on paper
 
@@ -44,4 +44,30 @@ The shortcut is `HeldAnswers`. A success that is still a [slot](straight-path.md
 
 A random ID or a new command ID would have been simpler, and was the first plan. The last row but one ruled both out.
 
-**Tests.** `JoinsTest`, `JoinTest`, `joins.test.ts`, and `LibrariesTest.joinsGoOnThroughAKill` with a jar and a worker. Every sixteenth seed of the simulator runs `FlowApp` under faults and restores.
+## The cost: a miss
+
+**With a jar, a join costs a primary no less than a handler for each call.** `examples/larkfield-joined` is the plain Larkfield with two joins for its four handlers. These are from `testing/primary-cost` with third parties. Only the first two rows ran on a quiet core, in one run; a run on busy cores gave 1.02 for the second.
+
+| | Time | Allocated, B an order | Logged | Store reads |
+|---|---|---|---|---|
+| Plain | 1 | 17,612 | 733 | 3.37 |
+| Joined | **1.04** | 17,066 | 718 | 3.37 |
+| Joined, with every success held for at most 1 s | 1.25, on busy cores | 17,767 | 727 | 3.63 |
+
+Stock answers in 30 ms, and one payment in six takes over 0.75 s. So the first limit sent many joins through records, and a fenced answer is now held for longer.
+
+**The wrong guess was 0.86.** That ablation was made before [one runner](../applications/one-runner.md) and slots, and it paid nothing for joining. In one profile of each, the two runs that go cost too little to show: their records are warm, and the cold work is in the run that fulfils the order, which stays. The join adds about 8% of the primary's samples:
+
+| Part | Share |
+|---|---|
+| Decoding `JoinPlace` from cold rows, three times for a held call | 2.3% |
+| The chain's list of held slots, cold at each visit | 2.1% |
+| The few joins that go through records | 1.9% |
+| The scan for slots that are held too long | 1.2% |
+| The hash that names a follow-on join | 0.5% |
+
+Not built: the place and a link to the sibling in the `Slot` itself, which would remove the first two rows. So a jar's join might reach 0.96, and not 0.86. At a worker a join saves a round trip for each early outcome, which was not timed.
+
+One run on five real nodes, cold and with a kill, at 20,000 orders a second on 12 cores, had a clean audit of 528,099 orders. It refused 29%, while its compilers took 182 µs an order. The plain jar was not run beside it, so the cause is not known.
+
+**Tests.** `JoinsTest`, `JoinTest`, `joins.test.ts`, and `LibrariesTest.joinsGoOnThroughAKill` with a jar and a worker. Every sixteenth seed of the simulator runs `FlowApp` under faults and restores. Its seeds 128, 64 and 80 catch the planted mistakes 73a, 73b and 73c. 73b was missed at first, since most runs end with unknown calls, and the check waited for a cluster with none.

@@ -98,6 +98,12 @@ Two calm profiles at 80,000 orders a second, in µs an order. They ran 40 minute
 
 **The aim of 1 µs a call is missed.** What is left is flat. Emitting, starting, judging, reading the row ahead, and closing each take 0.2 to 0.5 µs a call, which is two to four cold lines. A run has about six calls, so each also pays for a part of its queue's thirty objects.
 
+## Names and deadlines
+
+Such calls were at first never slots, so every saga missed this path. A slot now logs the same rows for its name and its deadline as a whole effect. Looking a name up promotes its slots, and so does a deadline that falls due, so cancelling still sees only whole effects. A run is checked by its sample's deadline, and a call with an earlier one begins another run.
+
+With a name and a deadline on the four calls of the [joined](joins.md) Larkfield, a primary allocates 26.6 KB an order for 37.8, logs 827 bytes for 954, and reads the store 3.6 times for 7.4. Its time was 0.63, in one run on busy cores. Much of that is the join's, which holds only slots; calls with handlers of their own were not measured. A name and a deadline still cost about 2 KB a call, which their rows and indexes probably take.
+
 ## The price
 
 - Whole effects are now rare, so their code is optimised later, and the first outage or take-over after a start runs more of it in the quick compiler's version. That was not measured.
