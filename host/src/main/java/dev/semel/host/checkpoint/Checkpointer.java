@@ -112,11 +112,12 @@ public final class Checkpointer {
   }
 
   /**
-   * The log that no checkpoint covers yet, whose entries are in memory. A crash would bring back
-   * all that is {@linkplain #unflushedBytes unflushed}, so at least a third of that counts.
+   * The log that no checkpoint covers yet, whose entries are in memory, less what it has borrowed
+   * of other memory. A crash would bring back all that is {@linkplain #unflushedBytes unflushed},
+   * so at least three tenths of that count.
    */
   public long backlogBytes() {
-    return Math.max(backlog.bytes(), unflushedBytes() / 3);
+    return Math.max(backlog.bytes() - rate.borrowedBytes(), unflushedBytes() / 10 * 3);
   }
 
   /** The plain size of the log since the last finished round began. */
@@ -157,7 +158,7 @@ public final class Checkpointer {
     writers.review(now, running ? now - begunNanos : 0, backlog.bytes(), leads);
     long bytesPerSecond =
         rate.review(
-            now, log.shared().lateNanos(), log.shared().oldestUnsyncedNanos(), backlog.bytes());
+            now, log.shared().lateNanos(), log.shared().oldestUnsyncedNanos(), backlog.bytes(), groupLoops.unusedSpareBytes());
     if (hurries) {
       writers.trickle().lift();
     } else {

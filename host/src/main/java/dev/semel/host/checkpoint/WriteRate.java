@@ -58,6 +58,12 @@ final class WriteRate {
   /** At the peak they reach it in 6 s. */
   private static final double MOST_ASIDE_BACKLOG = 2.5;
 
+  /**
+   * They go on for another 4 s if they can <i>borrow</i> this much: half, at most, of the memory
+   * that lagging members leave unused. The ceiling sinks twice as fast while they owe any.
+   */
+  private static final double MOST_BORROWED = 1.5;
+
   /** They do so for this long in all, and earn it back while their backlog is small. */
   private static final double MOST_ASIDE_NANOS = SECONDS.toNanos(12);
 
@@ -82,12 +88,15 @@ final class WriteRate {
    * @param lateNanos how late the log's syncs have been in all
    * @param behindNanos how long its oldest chunk has waited for a sync
    * @param unstoredBytes the log that checkpoints have yet to write
+   * @param spareBytes the unused memory for entries that lagging members need
    */
-  long review(long nowNanos, long lateNanos, long behindNanos, long unstoredBytes) {
+  long review(long nowNanos, long lateNanos, long behindNanos, long unstoredBytes, long spareBytes) {
     double nanos = nowNanos - reviewedNanos;
     double backlog = (double) unstoredBytes / settings.checkpointBytes();
-    boolean isAside = standsAside(nanos, behindNanos, backlog);
-    moveCeiling(nanos, backlog, isAside);
+    double most =
+        MOST_ASIDE_BACKLOG + Math.clamp(spareBytes / 2.0 / settings.checkpointBytes(), 0, MOST_BORROWED);
+    boolean isAside = mayStandAside(nanos, behindNanos, backlog) && backlog < most;
+    ceiling = Math.min(most, nextCeiling(nanos, backlog, isAside));
     double urgency = Math.clamp((backlog - USUAL) / (ceiling - USUAL), 0, 1);
     double doublings =
         Math.pow(MOST_TOLERANCE, urgency) * nanos / DOUBLING_NANOS
@@ -107,25 +116,29 @@ final class WriteRate {
             : Math.max(needed, LEAST_BYTES_PER_SECOND) * grantedShare);
   }
 
-  private boolean standsAside(double nanos, long behindNanos, double backlog) {
+  private boolean mayStandAside(double nanos, long behindNanos, double backlog) {
     if (behindNanos < BEHIND_NANOS) {
       double earned = backlog < SMALL_BACKLOG ? EARNED_SHARE * nanos : 0;
       asideNanosLeft = Math.min(MOST_ASIDE_NANOS, asideNanosLeft + earned);
       return false;
     }
     asideNanosLeft = Math.max(0, asideNanosLeft - nanos);
-    return asideNanosLeft > 0 && backlog < MOST_ASIDE_BACKLOG;
+    return asideNanosLeft > 0;
   }
 
-  private void moveCeiling(double nanos, double backlog, boolean isAside) {
-    double step = nanos / SINKING_NANOS;
+  private double nextCeiling(double nanos, double backlog, boolean isAside) {
+    double step = nanos / SINKING_NANOS * (ceiling > MOST_ASIDE_BACKLOG ? 2 : 1);
     if (isAside) {
-      ceiling = Math.clamp(backlog + LOWEST_CEILING - USUAL, ceiling, MOST_ASIDE_BACKLOG);
-    } else if (backlog > USUAL) {
-      ceiling = Math.max(LOWEST_CEILING, ceiling - step);
-    } else {
-      ceiling = Math.min(HIGHEST_CEILING, ceiling + step);
+      return Math.max(ceiling, backlog + LOWEST_CEILING - USUAL);
     }
+    return backlog > USUAL
+        ? Math.max(LOWEST_CEILING, ceiling - step)
+        : Math.min(HIGHEST_CEILING, ceiling + step);
+  }
+
+  /** As of the last review, how much of their backlog does not count towards its limits. */
+  long borrowedBytes() {
+    return (long) (Math.max(0, ceiling - MOST_ASIDE_BACKLOG) * settings.checkpointBytes());
   }
 
   /** As of the last review, how much of their full speed flushes and compactions may have. */

@@ -108,6 +108,11 @@ public final class LogRetention {
     return checkpointBytes / 2 / clusterHealth.heldGroups();
   }
 
+  /** What no group holds of the budget. */
+  public synchronized long unusedBytes() {
+    return budgetBytes - usedBytes;
+  }
+
   public void release(int group) {
     tryHold(group, 0, Long.MAX_VALUE);
   }

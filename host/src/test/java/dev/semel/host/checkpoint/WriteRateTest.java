@@ -21,7 +21,7 @@ class WriteRateTest {
   /** The most that has counted towards refusing commands, if half of the unflushed log did. */
   private double highest;
 
-  /** The same with a third of it, as nodes count. */
+  /** The same as nodes count it. */
   private double mostCounted;
 
   // What has been logged in the last round and in this one, and what this one has stored.
@@ -38,6 +38,8 @@ class WriteRateTest {
 
   /** How far the log is behind for other reasons. */
   private long otherBehindNanos;
+
+  private long spareBytes;
 
   /** How much of their rate the writers reach. On a starved host it was 0.4. */
   private double reachedShare = 1;
@@ -71,6 +73,19 @@ class WriteRateTest {
 
     run(60, 125, 0);
     assertThat(backlog).isLessThan(USUAL_BACKLOG);
+  }
+
+  @Test
+  void spareMemoryLetsThemStandAsideForTenSeconds() {
+    spareBytes = HostSettings.DEFAULTS.spareBytes();
+    run(60, 125, 0);
+    run(10, 62, 0);
+    assertThat(rate.borrowedBytes()).isBetween(1L, spareBytes / 2);
+
+    run(60, 125, 0);
+    assertThat(longestWait).isLessThan(3);
+    assertThat(mostCounted).isLessThan(3 * USUAL_BACKLOG);
+    assertThat(rate.borrowedBytes()).isZero();
   }
 
   @Test
@@ -144,10 +159,10 @@ class WriteRateTest {
     for (int slice = 0; slice < 10 * seconds; slice++) {
       nowNanos += SLICE_NANOS;
       highest = Math.max(highest, Math.max(backlog, (loggedBefore + logged) / 2));
-      mostCounted = Math.max(mostCounted, Math.max(backlog, (loggedBefore + logged) / 3));
+      mostCounted = Math.max(mostCounted, Math.max(backlog - rate.borrowedBytes(), (loggedBefore + logged) * 0.3));
       long behindNanos = otherBehindNanos + (long) (queued / LOGGED_A_SLICE * SLICE_NANOS);
       double wanted =
-          reachedShare * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog) / 10;
+          reachedShare * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog, spareBytes) / 10;
       double fits = Math.min(1, megabytesASecond * 1e5 / (LOGGED_A_SLICE + wanted));
       queued = Math.max(0, queued + LOGGED_A_SLICE + fits * wanted - megabytesASecond * 1e5);
       longestWait = Math.max(longestWait, queued / LOGGED_A_SLICE);
