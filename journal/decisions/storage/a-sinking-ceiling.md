@@ -35,10 +35,11 @@ Three things were wrong.
 | It sinks | From 365 MB to 192 within 15 s, for as long as the backlog is above the usual, and it rises again afterwards. A short spell gets the whole allowance. A lasting one gives it back, at a fifth more of the disk than keeping up takes. |
 | A level catch-up | A large backlog is written no faster than the usual one would be, 60 MB/s, until it meets the ceiling. That fits beside the peak's log on a disk of 125. In the model, the log was late for 18% of the two seconds after a slow spell without this, and for 4% with it. |
 | Standing aside | While the log is 100 ms behind, they write 1 MB/s, and the ceiling rises ahead of their backlog, to 480 MB at most. They have 12 s of that, and earn it back only while the backlog is small. See below. |
+| Borrowing | While they stand aside, the ceiling may rise by 288 MB more, if twice that is unused of the memory for lagging members. That part of the backlog does not count towards its limits, so the heap's bound is the same. |
 | Priority | They get the normal one from 192 MB unwritten. It used to come at 960 MB unflushed, or after 8 s. |
-| Slack | A third of the unflushed log counts towards the limit, where half did. Only a crash brings that log back into memory, and the rest of the heap is empty then. |
+| Slack | Three tenths of the unflushed log count towards the limit, where half did. Only a crash brings that log back into memory, and the rest of the heap is empty then. |
 
-A model of the peak with single turns compared the laws, before the level catch-up and the standing aside were added. Figures are the most MB unflushed, in the first 40 s of the starvation and after that. Commands stopped at 1,208 and now stop at 1,812.
+A model of the peak with single turns compared the laws, before the level catch-up and the standing aside were added. Figures are the most MB unflushed, in the first 40 s of the starvation and after that. Commands stopped at 1,208 and now stop at 2,013.
 
 | Syncs late; share of the rate reached | Old law | A fixed ceiling of 384 MB | One of 288 MB | Sinking, with no tolerance below it | **Sinking** |
 |---|---|---|---|---|---|
@@ -54,7 +55,15 @@ The old law's worst row is what the failed runs showed, 1.3 to 1.5 GB. The fourt
 **The sinking ceiling alone broke slow disks.** On five real nodes with capped disks, a noisy minute had sunk it. When the disks then fell to half speed, the checkpoints did not yield at all: they took a third of the disk, and commits waited for over a second.
 That trace also showed how the two troubles differ. A starved log is late for 5 to 45% of the time, by tens of milliseconds. One that lacks disk is late all the time, and hundreds of milliseconds behind. Standing aside answers only the second.
 
-With the sinking ceiling, the peak under 24 busy threads had at most 256 MB unwritten and 691 MB unflushed on any node, against 354 and 809. That is 44% of the limit, where it was 70%. Admission still refused a fifth of that run's orders, for want of processors.
+With the sinking ceiling, the peak under 24 busy threads had at most 256 MB unwritten and 691 MB unflushed on any node, against 354 and 809. That is 44% of the limit of the time, where it was 70%. Admission still refused a fifth of that run's orders, for want of processors.
+
+## On capped disks
+
+The peak ran on five disks of 125 MB/s, once for each build. Calm seconds had a median of 12.5 ms and a p99 of 18 to 22. A stall of all disks for 500 ms cost 537 ms, refused nothing, and was over in the next second.
+
+| All disks at 62 MB/s for 10 s, where the log alone needs 61 | |
+|---|---|
+| Without borrowing | For 6 s the p99 was 133 to 185 ms. Then the backlog met its ceiling, and waits rose to 1.7 s. About 38,000 orders were given up. That run ended before its audit. |
 
 ## Not built
 
@@ -62,12 +71,11 @@ With the sinking ceiling, the peak under 24 busy threads had at most 256 MB unwr
 |---|---|
 | Yield only to time that a sync spends on the disk | Linux counts a thread's wait for a processor, but not time that the host withholds. That also delays the disk's own threads in the host. |
 | Free the log several times in a long round | It would halve the unflushed log when rounds are long, for more flushes of RocksDB. With rounds of under 7 s it is not needed. |
-| Lend the memory for lagging members to the backlog | With the row above, it would let checkpoints stand aside for 10 s at the peak. But half of the needed speed is less than the log alone needs, so commits wait anyway. |
 
 ## The price
 
-- At the peak, a disk that is only enough for the log is left to it for 6 s. After that, commits wait and commands are refused. Below 48,000 orders a second it is 10 s.
-- The law has three parts where it had two, and more constants.
-- After a crash in the worst state, a boot reads up to 2.3 GB of log, where it was 1.5.
+- At the peak, a disk that is only enough for the log is left to it for 10 s, or for 6 while a member lags far. After that, commits wait and commands are refused.
+- The law has four parts where it had two, and more constants.
+- After a crash in the worst state, a boot reads up to 2.5 GB of log, where it was 1.5.
 
 **Tests.** `WriteRateTest` and `CheckpointWritersTest`. The simulator has no trickle, so it sees only the limits.
