@@ -158,7 +158,11 @@ public final class Checkpointer {
     writers.review(now, running ? now - begunNanos : 0, backlog.bytes(), leads);
     long bytesPerSecond =
         rate.review(
-            now, log.shared().lateNanos(), log.shared().oldestUnsyncedNanos(), backlog.bytes(), groupLoops.unusedSpareBytes());
+            now,
+            log.shared().lateNanos(),
+            log.shared().oldestUnsyncedNanos(),
+            backlog.bytes(),
+            groupLoops.unusedSpareBytes());
     if (hurries) {
       writers.trickle().lift();
     } else {

@@ -90,11 +90,13 @@ final class WriteRate {
    * @param unstoredBytes the log that checkpoints have yet to write
    * @param spareBytes the unused memory for entries that lagging members need
    */
-  long review(long nowNanos, long lateNanos, long behindNanos, long unstoredBytes, long spareBytes) {
+  long review(
+      long nowNanos, long lateNanos, long behindNanos, long unstoredBytes, long spareBytes) {
     double nanos = nowNanos - reviewedNanos;
     double backlog = (double) unstoredBytes / settings.checkpointBytes();
     double most =
-        MOST_ASIDE_BACKLOG + Math.clamp(spareBytes / 2.0 / settings.checkpointBytes(), 0, MOST_BORROWED);
+        MOST_ASIDE_BACKLOG
+            + Math.clamp(spareBytes / 2.0 / settings.checkpointBytes(), 0, MOST_BORROWED);
     boolean isAside = mayStandAside(nanos, behindNanos, backlog) && backlog < most;
     ceiling = Math.min(most, nextCeiling(nanos, backlog, isAside));
     double urgency = Math.clamp((backlog - USUAL) / (ceiling - USUAL), 0, 1);

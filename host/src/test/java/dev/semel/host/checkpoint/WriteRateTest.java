@@ -159,10 +159,14 @@ class WriteRateTest {
     for (int slice = 0; slice < 10 * seconds; slice++) {
       nowNanos += SLICE_NANOS;
       highest = Math.max(highest, Math.max(backlog, (loggedBefore + logged) / 2));
-      mostCounted = Math.max(mostCounted, Math.max(backlog - rate.borrowedBytes(), (loggedBefore + logged) * 0.3));
+      mostCounted =
+          Math.max(
+              mostCounted, Math.max(backlog - rate.borrowedBytes(), (loggedBefore + logged) * 0.3));
       long behindNanos = otherBehindNanos + (long) (queued / LOGGED_A_SLICE * SLICE_NANOS);
       double wanted =
-          reachedShare * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog, spareBytes) / 10;
+          reachedShare
+              * rate.review(nowNanos, lateNanos, behindNanos, (long) backlog, spareBytes)
+              / 10;
       double fits = Math.min(1, megabytesASecond * 1e5 / (LOGGED_A_SLICE + wanted));
       queued = Math.max(0, queued + LOGGED_A_SLICE + fits * wanted - megabytesASecond * 1e5);
       longestWait = Math.max(longestWait, queued / LOGGED_A_SLICE);
