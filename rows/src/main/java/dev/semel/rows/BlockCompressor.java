@@ -52,6 +52,11 @@ public final class BlockCompressor {
     byte[] frame = new byte[BUFFER_BYTES];
   }
 
+  /** One way to {@link #compress}. Any thread may use it, and gets the same bytes. */
+  interface Coder {
+    void write(ByteWriter rows, ByteWriter tail, ByteWriter out);
+  }
+
   /** The one with no dictionary. */
   public static final BlockCompressor PLAIN = new BlockCompressor(NO_DICTIONARY);
 
@@ -98,31 +103,27 @@ public final class BlockCompressor {
    * times two, plus one if it is compressed. An empty tail has no such start.
    */
   void compress(ByteWriter rows, ByteWriter tail, ByteWriter out) {
+    coderOf(rows, tail).write(rows, tail, out);
+  }
+
+  /** Chooses how to compress the next block. */
+  Coder coderOf(ByteWriter rows, ByteWriter tail) {
     int plainBytes = rows.size() + tail.size();
     if (plainBytes < LEAST_BYTES) {
-      writeAsTheyAre(rows, tail, out);
-      return;
-    }
-    if (trials == null || plainBytes > Lz.MOST_BYTES) {
-      writeZstd(rows, tail, out);
+      return BlockCompressor::writeAsTheyAre;
+    } else if (trials == null || plainBytes > Lz.MOST_BYTES) {
+      return this::writeZstd;
     } else if (plainBytes < LEAST_CODED_BYTES) {
-      writeLz(rows, tail, out);
-    } else {
-      int start = out.size();
-      if (trials.triesNext()) {
-        writeZstd(rows, tail, out);
-        int byZstd = out.size() - start;
-        out.truncate(start);
-        writeLz(rows, tail, out);
-        trials.onTried(out.size() - start, byZstd);
-        out.truncate(start);
-      }
-      if (trials.prefersLz()) {
-        writeLz(rows, tail, out);
-      } else {
-        writeZstd(rows, tail, out);
-      }
+      return BlockCompressor::writeLz;
     }
+    if (trials.triesNext()) {
+      ByteWriter out = new ByteWriter(plainBytes);
+      writeZstd(rows, tail, out);
+      int byZstd = out.size();
+      writeLz(rows, tail, out);
+      trials.onTried(out.size() - byZstd, byZstd);
+    }
+    return trials.prefersLz() ? BlockCompressor::writeLz : this::writeZstd;
   }
 
   private static void writeLz(ByteWriter rows, ByteWriter tail, ByteWriter out) {

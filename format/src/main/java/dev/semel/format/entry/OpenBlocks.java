@@ -1,5 +1,7 @@
 package dev.semel.format.entry;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.EffectTail;
@@ -41,7 +43,7 @@ final class OpenBlocks {
   private final RowHash rowHash;
   private final List<Open> open = new ArrayList<>();
   private final EffectTail.Writer effects = new EffectTail.Writer();
-  private final ByteWriter sealed = new ByteWriter(4096);
+  private final SealedBlocks sealed = new SealedBlocks();
   private BlockCompressor compressor;
   private int plainBytes;
 
@@ -57,7 +59,7 @@ final class OpenBlocks {
     int length = key.length + valueLength;
     // A block usually ends between two decisions. This limit is for a large decision or row.
     if (block.size() > 0 && block.size() + length > BlockWriter.FULL_BYTES * 4 / 3) {
-      block.writer.seal(bucket, NO_TAIL, compressor, sealed);
+      sealed.add(block.writer, bucket, NO_TAIL, compressor, null);
     }
     int before = block.size();
     if (values == null) {
@@ -81,35 +83,33 @@ final class OpenBlocks {
     return compressor;
   }
 
-  void cutIfFull() {
+  void cutIfFull(Supplier<@Nullable Executor> spareCore) {
     if (largest().size() >= BlockWriter.FULL_BYTES || effects.plain().size() >= FULL_TAIL_BYTES) {
-      cut();
+      cut(spareCore.get());
     }
   }
 
   /** Writes the entry's blocks, and starts those of the next. */
   void seal(ByteWriter out, BlockCompressor forNext) {
-    cut();
+    cut(null);
     compressor = forNext;
-    out.raw(sealed.array(), 0, sealed.size());
-    sealed.truncate(0);
+    sealed.moveTo(out);
     plainBytes = 0;
     while (open.size() > KEPT_WRITERS) {
       open.removeLast();
     }
   }
 
-  private void cut() {
+  private void cut(@Nullable Executor spareCore) {
     if (effects.count() > 0) {
       Open block = largest();
       long bucket = block.size() == 0 ? Row.PERMANENT : block.bucket;
-      block.writer.seal(bucket, effects.plain(), compressor, sealed);
-      sealed.varint(effects.count());
+      sealed.add(block.writer, bucket, effects.plain(), compressor, spareCore).varint(effects.count());
       effects.clear();
     }
     for (Open block : open) {
       if (block.size() > 0) {
-        block.writer.seal(block.bucket, NO_TAIL, compressor, sealed);
+        sealed.add(block.writer, block.bucket, NO_TAIL, compressor, spareCore);
       }
     }
   }
