@@ -60,6 +60,8 @@ The gains add up to half only if they are summed although they overlap, and if c
 | LZ in two passes, in the same format | −3% of the coder | No |
 | The JVM prefetches new memory further ahead, or for writing | 0.96 to 1.04 between processes, as copies of one build are | No |
 
+**Together the kept ones make a primary 0.91 of what it was:** 64.8 and 64.4 µs against 71.6 and 70.3, in builds that took turns after a minute of orders. With a store of under half that age it is 0.93, and with 70 items an order 0.98.
+
 The coder's search alone takes over half of its time: 47 ns for each of an order's 85 matches.
 
 ## The bytes of the log
