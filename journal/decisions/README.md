@@ -130,6 +130,7 @@
 | [No queue while most requests are refused](load/no-queue-when-swamped.md) | replaced |
 | [Refusing work that a loop has no time for](load/overload.md) | replaced |
 | [Admission by debt](load/admission-by-debt.md) | rejected |
+| [Compressing beside a hot group](load/compressing-beside-a-hot-group.md) | rejected |
 | [Turns timed by commits, one frame a turn, and two prompt backups](load/turns-timed-by-commits.md) | rejected |
 
 ## Network

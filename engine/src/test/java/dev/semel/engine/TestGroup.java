@@ -1,7 +1,5 @@
 package dev.semel.engine;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -533,11 +531,6 @@ final class TestGroup {
         T result = task.get();
         tasks.add(() -> then.accept(result));
       };
-    }
-
-    @Override
-    public @Nullable Executor spareCore() {
-      return view() % 2 == 1 ? Runnable::run : null;
     }
 
     @Override

@@ -52,11 +52,6 @@ public final class BlockCompressor {
     byte[] frame = new byte[BUFFER_BYTES];
   }
 
-  /** One way to {@link #compress}. Any thread may use it, and gets the same bytes. */
-  interface Coder {
-    void write(ByteWriter rows, ByteWriter tail, ByteWriter out);
-  }
-
   /** The one with no dictionary. */
   public static final BlockCompressor PLAIN = new BlockCompressor(NO_DICTIONARY);
 
@@ -103,27 +98,31 @@ public final class BlockCompressor {
    * times two, plus one if it is compressed. An empty tail has no such start.
    */
   void compress(ByteWriter rows, ByteWriter tail, ByteWriter out) {
-    coderOf(rows, tail).write(rows, tail, out);
-  }
-
-  /** Chooses how to compress the next block. */
-  Coder coderOf(ByteWriter rows, ByteWriter tail) {
     int plainBytes = rows.size() + tail.size();
     if (plainBytes < LEAST_BYTES) {
-      return BlockCompressor::writeAsTheyAre;
-    } else if (trials == null || plainBytes > Lz.MOST_BYTES) {
-      return this::writeZstd;
-    } else if (plainBytes < LEAST_CODED_BYTES) {
-      return BlockCompressor::writeLz;
+      writeAsTheyAre(rows, tail, out);
+      return;
     }
-    if (trials.triesNext()) {
-      ByteWriter out = new ByteWriter(plainBytes);
+    if (trials == null || plainBytes > Lz.MOST_BYTES) {
       writeZstd(rows, tail, out);
-      int byZstd = out.size();
+    } else if (plainBytes < LEAST_CODED_BYTES) {
       writeLz(rows, tail, out);
-      trials.onTried(out.size() - byZstd, byZstd);
+    } else {
+      int start = out.size();
+      if (trials.triesNext()) {
+        writeZstd(rows, tail, out);
+        int byZstd = out.size() - start;
+        out.truncate(start);
+        writeLz(rows, tail, out);
+        trials.onTried(out.size() - start, byZstd);
+        out.truncate(start);
+      }
+      if (trials.prefersLz()) {
+        writeLz(rows, tail, out);
+      } else {
+        writeZstd(rows, tail, out);
+      }
     }
-    return trials.prefersLz() ? BlockCompressor::writeLz : this::writeZstd;
   }
 
   private static void writeLz(ByteWriter rows, ByteWriter tail, ByteWriter out) {

@@ -56,22 +56,10 @@ public final class BlockWriter {
    *     See {@link BlockReader#tail}.
    */
   public void seal(long bucket, ByteWriter tail, BlockCompressor compressor, ByteWriter out) {
-    compressor.compress(changes, tail, writeHashes(bucket, out));
-    changes.truncate(0);
-  }
-
-  /** The same, but writes only as far as the hashes, and returns what must follow them. */
-  public CutBlock cut(long bucket, ByteWriter tail, BlockCompressor compressor, ByteWriter out) {
-    writeHashes(bucket, out);
-    CutBlock rest = new CutBlock(compressor.coderOf(changes, tail), changes, tail);
-    changes.truncate(0);
-    return rest;
-  }
-
-  private ByteWriter writeHashes(long bucket, ByteWriter out) {
     out.varint(bucket).varint(hashes.size() / RowHash.BYTES).raw(hashes.array(), 0, hashes.size());
+    compressor.compress(changes, tail, out);
     hashes.truncate(0);
-    return out;
+    changes.truncate(0);
   }
 
   private ByteWriter addKey(byte[] keys, int offset, int length) {

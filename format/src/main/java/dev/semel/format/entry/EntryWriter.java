@@ -1,8 +1,5 @@
 package dev.semel.format.entry;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.format.EntryTime;
@@ -50,7 +47,6 @@ public final class EntryWriter implements Version1.Target {
   private final BlockWriter noRows;
   private final BlockCompressor withLz = BlockCompressor.withLz();
   private final OpenBlocks blocks;
-  private final Supplier<@Nullable Executor> spareCore;
   private final ByteWriter steps = new ByteWriter(1024);
   private final ByteWriter body = new ByteWriter(4096);
 
@@ -73,12 +69,6 @@ public final class EntryWriter implements Version1.Target {
    * @param rowHash the first entry logs it, if it is not the one in the metadata
    */
   public EntryWriter(GroupMetadata metadata, RowHash rowHash) {
-    this(metadata, rowHash, () -> null);
-  }
-
-  /** {@code spareCore} gives what may compress a full block on another thread, or null. */
-  public EntryWriter(GroupMetadata metadata, RowHash rowHash, Supplier<@Nullable Executor> spareCore) {
-    this.spareCore = spareCore;
     noRows = new BlockWriter(rowHash);
     nextCompressor = new BlockCompressor(metadata.dictionary);
     featureLevel = metadata.featureLevel;
@@ -220,7 +210,7 @@ public final class EntryWriter implements Version1.Target {
   /** Ends a block that is full. Between two decisions, that keeps effects with their own rows. */
   @Override
   public void endDecision() {
-    blocks.cutIfFull(spareCore);
+    blocks.cutIfFull();
   }
 
   /** The size of the entry before compression. */

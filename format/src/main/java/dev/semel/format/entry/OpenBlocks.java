@@ -1,7 +1,5 @@
 package dev.semel.format.entry;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.EffectTail;
@@ -43,7 +41,7 @@ final class OpenBlocks {
   private final RowHash rowHash;
   private final List<Open> open = new ArrayList<>();
   private final EffectTail.Writer effects = new EffectTail.Writer();
-  private final SealedBlocks sealed = new SealedBlocks();
+  private final ByteWriter sealed = new ByteWriter(4096);
   private BlockCompressor compressor;
   private int plainBytes;
 
@@ -59,7 +57,7 @@ final class OpenBlocks {
     int length = key.length + valueLength;
     // A block usually ends between two decisions. This limit is for a large decision or row.
     if (block.size() > 0 && block.size() + length > BlockWriter.FULL_BYTES * 4 / 3) {
-      sealed.add(block.writer, bucket, NO_TAIL, compressor, null);
+      block.writer.seal(bucket, NO_TAIL, compressor, sealed);
     }
     int before = block.size();
     if (values == null) {
@@ -83,33 +81,35 @@ final class OpenBlocks {
     return compressor;
   }
 
-  void cutIfFull(Supplier<@Nullable Executor> spareCore) {
+  void cutIfFull() {
     if (largest().size() >= BlockWriter.FULL_BYTES || effects.plain().size() >= FULL_TAIL_BYTES) {
-      cut(spareCore.get());
+      cut();
     }
   }
 
   /** Writes the entry's blocks, and starts those of the next. */
   void seal(ByteWriter out, BlockCompressor forNext) {
-    cut(null);
+    cut();
     compressor = forNext;
-    sealed.moveTo(out);
+    out.raw(sealed.array(), 0, sealed.size());
+    sealed.truncate(0);
     plainBytes = 0;
     while (open.size() > KEPT_WRITERS) {
       open.removeLast();
     }
   }
 
-  private void cut(@Nullable Executor spareCore) {
+  private void cut() {
     if (effects.count() > 0) {
       Open block = largest();
       long bucket = block.size() == 0 ? Row.PERMANENT : block.bucket;
-      sealed.add(block.writer, bucket, effects.plain(), compressor, spareCore).varint(effects.count());
+      block.writer.seal(bucket, effects.plain(), compressor, sealed);
+      sealed.varint(effects.count());
       effects.clear();
     }
     for (Open block : open) {
       if (block.size() > 0) {
-        sealed.add(block.writer, block.bucket, NO_TAIL, compressor, spareCore);
+        block.writer.seal(block.bucket, NO_TAIL, compressor, sealed);
       }
     }
   }

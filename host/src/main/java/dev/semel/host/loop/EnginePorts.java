@@ -108,11 +108,6 @@ record EnginePorts(
     runOn(readers.of(lane), task, then);
   }
 
-  @Override
-  public @Nullable Executor spareCore() {
-    return executor.helper == null ? null : readers.tasks();
-  }
-
   private <T> void runOn(Executor threads, Supplier<T> task, Consumer<T> then) {
     threads.execute(
         () -> {

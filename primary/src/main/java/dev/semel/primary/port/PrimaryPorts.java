@@ -1,6 +1,5 @@
 package dev.semel.primary.port;
 
-import java.util.concurrent.Executor;
 import dev.semel.format.effect.Terms;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -70,14 +69,6 @@ public interface PrimaryPorts {
   /** The same, once the lane has a thread free. */
   default <T> void background(ReadLane lane, Supplier<T> task, Consumer<T> then) {
     background(task, then);
-  }
-
-  /**
-   * Other threads, while this group fills its loop and the node has time to spare; or else null.
-   * They may run a task late or never, so nothing may wait for one.
-   */
-  default @Nullable Executor spareCore() {
-    return null;
   }
 
   /** From any thread: runs a task later, on the loop. */

@@ -110,7 +110,7 @@ public final class DecisionLog {
     this.inheritedLevel = featureLevel;
     RowHash rowHash = rowHash(metadata);
     this.secret = rowHash.secret();
-    this.writer = new EntryWriter(metadata, rowHash, ports::spareCore);
+    this.writer = new EntryWriter(metadata, rowHash);
     this.groupFields = metadata.fields();
     this.wallLessClockMillis = metadata.time().wallMillis() - metadata.clockMillis();
     raiseFeatureLevel(FeatureLevel.LOWEST_WRITTEN);
