@@ -55,3 +55,14 @@ The counts are from [counters](../../decisions/load/turns-timed-by-commits.patch
 Replication's own turns add 5 by the same sum, and what follows each sync about 3. Endless turns would leave 95 µs of 112.
 
 The rest of the table is paid by the call, the request or the byte. Frames carry 2.9 KB an order, and at 92 µs each they are already large: their fixed part is under half.
+
+## At 1,000 orders a second
+
+These are single runs on twelve cores, after 90 s of warm-up, with data in memory and clean audits. They were eight minutes apart, on a machine that other work kept busy, and more so during the first. So they only raise a doubt.
+
+| Build | Five nodes' cores | Of which loops | Median; p99, ms |
+|---|---|---|---|
+| With timers last | 6.0 | 4.2 | 7.6; 14 |
+| `b3d71c79` | 4.5 | 2.9 | 12.1; 20 |
+
+The aims are 1.6 cores and 5 ms. At this cost a node's primaries leave the replication loop, which adds two changes of thread to each commit. That may be why the later build is dearer, and it was not traced.
