@@ -4,7 +4,7 @@ Status: rejected.
 
 ## The problem
 
-One group must take 15,000 orders a second, which allows its loop 66 µs for each. In a profile on a starved host it needed 85: commands 25, outcomes 29, compression 7, third parties' calls 7, queries 4, judging results 4 and ticks 3.
+One group must take 15,000 orders a second, which allows its loop 66 µs for each. In a profile on a starved host it needed 85: commands 20, outcomes 26, compression 7, third parties' calls 7, queries 4, judging results 4 and ticks 3.
 Compression is the largest part that needs no state of the group.
 
 ## The design
@@ -26,7 +26,7 @@ It was switched within each run. The clusters were offered 15,000 a second in on
 That is perhaps 5% where cores are idle, which these runs cannot tell from noise, and a loss where they are not. It does not earn a second thread in the writing of entries.
 `testing/ablate --one-group` at 12,000 a second on a calm host would settle it.
 
-**The target is still missed, narrowly.** On the calm host the group settled 15,000 a second for 20 s, at a median of 12 to 21 ms, and 16 of those seconds were with this change.
+**The target is still missed, narrowly.** On the calm host the group settled 15,000 a second for 20 s, at a median of 12 to 21 ms, and all but four of those seconds were with this change.
 Then its loop fell behind. It admitted orders for 18 s more, while calls came up to 12 s late, and over the run it settled 13,500. Why admission let that backlog grow was not traced.
 
 ## Wrong guesses
