@@ -21,7 +21,8 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
   [Logged answers](../../decisions/effects/logged-answers.md) have since ended both causes. Only the follow-ons, and the calls that were never made, can still be late.
   The claim about those calls read a count that also took in new calls, for as long as any inherited handler had yet to run. It now reads the inherited effects that have no answer, and the handlers count toward the 10 s of the follow-ons. That made nothing quicker.
 
-[Take-overs and returns](../../decisions/replication/a-quicker-take-over.md) have since become cheaper, but these scenarios have not been run again at full size.
+[Take-overs and returns](../../decisions/replication/a-quicker-take-over.md) have since become cheaper, and one run of `in-doubt` on 32 cores met every claim: the accepted effects closed in 1.9 s, the unsent ones had their answers in 3.3, and the follow-ons had left in 7.7.
+The first figure was 1.6 s before, and new orders waited up to 4.9 s meanwhile. The longer turns for requests are the suspect for the first; that was not tested. `starved-node`, `zone-loss`, `long-outage`, `away` and `grow` have not been run again at full size.
 
 **No hang in `grow`.** A short run once gave no verdict within 170 s. On four cores one passed in 366 s. Each of its four sets of moves took 65 to 85 s, since a group waits for up to 12 s before its first move and 20 s between two.
 

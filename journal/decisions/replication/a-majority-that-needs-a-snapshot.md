@@ -7,17 +7,20 @@ Status: in force.
 Two members of five are down, and a third returns from so long an absence that it needs a snapshot. The group [cannot commit meanwhile](../../bugs/replication/down-during-a-snapshot.md).
 It should serve within 5 s, at the peak and with 60 s of retention. An old build had taken 33 s, and nothing had been timed since.
 
-We paused one node for a minute at 80,000 orders a second, killed two others, and woke it. All 64 groups then needed a snapshot at once. The machine had 32 cores and one disk, and retention was 20 s.
+We paused one node for a minute at 80,000 orders a second, killed two others, and woke it. Nearly all 64 groups then needed a snapshot at once. The machine had 32 cores and one disk, and retention was 20 s.
 
-| | Bytes | Until the first group served | Until the last did | The host |
+| | Bytes | Until the first snapshot was taken | Until the last was | The host |
 |---|---|---|---|---|
 | Four snapshots at a time, on the checkpoints' four threads | About 1.4 GB | 0.9 s | 8.5 s | Calm |
 | Twenty, on 16 threads of their own | About 1.5 GB, with 9 million customers | 1.6 s | 6.4 s | It withheld up to a quarter of the cores |
+| The same, on a later build; nine groups needed none | 1.1 GB | 0.5 s | **2.3 s** | Calm |
 
-Each is one run, and both audits were clean. With four at a time, a snapshot of 20 MB took 250 ms at first and 700 ms at the end: each chunk waits for a turn of its source's loop, and the groups that already served had filled those loops.
+Each is one run, and the audits were clean. In the last, the cluster took more than the offered orders from the third second on, and 0.001% were refused, against 1.3% in the first. Some clients still waited 8.6 s, while the backlog was worked off; that was not traced.
+
+With four at a time, a snapshot of 20 MB took 250 ms at first and 700 ms at the end: each chunk waits for a turn of its source's loop, and the groups that already served had filled those loops.
 More transfers hide that wait. The price is on a narrow link, where 64 groups that share it twenty at a time are down a fifth longer on average, though the last serves no later.
 
-**The target is missed.** With 60 s of retention there are over twice the bytes, and a disk of 125 MB/s needs 25 s for them. Only a member that votes before it has its rows could meet it.
+**The target itself was not run.** With 60 s of retention there are over twice the bytes, which would take about 5 s here, and 25 s on a disk of 125 MB/s. Only a member that votes before it has its rows could meet it at any size.
 
 ## A fourth design for that, not built
 
