@@ -218,8 +218,8 @@ public final class Outbox {
     return destinations.numbered(outcome.destination());
   }
 
-  public SlotTable slotsOf(Slot slot) {
-    return queueOf(slot).slots();
+  public SlotTable slotsOf(int destination) {
+    return destinations.numbered(destination).slots();
   }
 
   /** The whole effect of an outcome that has been taken, and cannot simply be closed. */

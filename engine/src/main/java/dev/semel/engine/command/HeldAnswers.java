@@ -5,6 +5,7 @@ import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.AnsweredCall;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.Slot;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,19 +23,23 @@ record HeldAnswers(Outbox outbox) {
     if (!(outcome instanceof Slot slot)
         || chain == null
         || slot.answer().body().length > LARGEST_BODY_BYTES
-        || !chain.tryHold(slot, join)) {
+        || !chain.tryHold(new LiveChain.Held(slot.destination(), slot.sequence()), join)) {
       return false;
     }
-    outbox.slotsOf(slot).hold(slot);
+    outbox.slotsOf(slot.destination()).hold(slot);
     return true;
   }
 
   /** Takes the held slots of a join for a run, which must close them or put them back. */
   List<Slot> take(LiveChain chain, JoinPlace join) {
-    List<Slot> slots = chain.takeHeld(join);
-    for (int i = 0; i < slots.size(); i++) {
-      outbox.slotsOf(slots.get(i)).takeHeld(slots.get(i));
-      chain.onHandled();
+    List<LiveChain.Held> places = chain.takeHeld(join);
+    List<Slot> slots = new ArrayList<>(places.size());
+    for (LiveChain.Held place : places) {
+      Slot slot = outbox.slotsOf(place.destination()).takeHeld(place.sequence());
+      if (slot != null) {
+        slots.add(slot);
+        chain.onHandled();
+      }
     }
     return slots;
   }

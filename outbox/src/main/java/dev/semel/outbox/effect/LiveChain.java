@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * that leaves memory or is discarded stays counted, so the count is never too low.
  */
 public final class LiveChain {
+  /** Where a held slot is. */
+  public record Held(int destination, long sequence) {}
+
   private int waitingHandlers;
   private boolean hasCountRows;
 
   /** The slots that have been held for one join, or null. Some may have been promoted since. */
-  private @Nullable List<Slot> held;
+  private @Nullable List<Held> held;
 
   private long heldJoin;
 
@@ -34,7 +37,7 @@ public final class LiveChain {
   }
 
   /** Notes that a slot is about to be held, unless it is its join's last or another join waits. */
-  public boolean tryHold(Slot slot, JoinPlace join) {
+  public boolean tryHold(Held slot, JoinPlace join) {
     if (join.id() == begunJoin
         || (held == null ? 0 : held.size()) + 1 == join.size()
         || (held != null && heldJoin != join.id())) {
@@ -46,14 +49,13 @@ public final class LiveChain {
   }
 
   /** Forgets the slots that are held for a join, and returns them. */
-  public List<Slot> takeHeld(JoinPlace join) {
+  public List<Held> takeHeld(JoinPlace join) {
     begunJoin = join.id();
-    List<Slot> slots = held;
+    List<Held> slots = held;
     if (slots == null || heldJoin != join.id()) {
       return List.of();
     }
     held = null;
-    slots.removeIf(slot -> !slot.isHeld);
     return slots;
   }
 

@@ -6,18 +6,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** A primary's named effects that are in memory. */
 public final class NamedEffects {
   private final Map<EffectName, List<OpenEffect>> byName = new HashMap<>();
   private final Map<EffectName, List<NamedSlot>> slotsByName = new HashMap<>();
 
-  private record NamedSlot(SlotTable table, long sequence) {}
+  /** A slot, and what makes a whole effect of it. */
+  record NamedSlot(LongConsumer promoter, long sequence) {}
 
   /** The name's slots become whole effects first. The list changes as effects come and go. */
   public List<OpenEffect> get(EffectName name) {
     for (NamedSlot slot : List.copyOf(slotsByName.getOrDefault(name, List.of()))) {
-      slot.table.promote(slot.sequence);
+      slot.promoter.accept(slot.sequence);
     }
     return byName.getOrDefault(name, List.of());
   }
@@ -30,12 +32,12 @@ public final class NamedEffects {
     remove(byName, effect.row(), effect);
   }
 
-  void add(SlotTable table, Slot slot) {
-    add(slotsByName, slot.row(), new NamedSlot(table, slot.sequence()));
+  void add(EffectRow row, NamedSlot slot) {
+    add(slotsByName, row, slot);
   }
 
-  void remove(SlotTable table, Slot slot) {
-    remove(slotsByName, slot.row(), new NamedSlot(table, slot.sequence()));
+  void remove(EffectRow row, NamedSlot slot) {
+    remove(slotsByName, row, slot);
   }
 
   private static <T> void add(Map<EffectName, List<T>> index, EffectRow row, T item) {

@@ -33,6 +33,7 @@ public final class SlotTable {
   private final NamedEffects named;
   private final MemoryShare memory;
 
+  private final LongConsumer promoter = this::promote;
   private final SlotPages pages = new SlotPages();
   private final ArrayDeque<SlotRun> unsentRuns = new ArrayDeque<>();
 
@@ -120,7 +121,7 @@ public final class SlotTable {
     memory.add(slot.bytes);
     commands.add(slot.commandId());
     if (slot.hasTerms) {
-      named.add(this, slot);
+      named.add(slot.row(), new NamedEffects.NamedSlot(promoter, slot.sequence()));
     }
   }
 
@@ -168,12 +169,18 @@ public final class SlotTable {
     held++;
   }
 
-  public void takeHeld(Slot slot) {
+  /** Null if it has been promoted since. */
+  public @Nullable Slot takeHeld(long sequence) {
+    Slot slot = get(sequence);
+    if (slot == null) {
+      return null;
+    }
     Invariant.check(slot.isHeld, "an answer goes to one run");
     slot.isHeld = false;
     held--;
     slot.isTaken = true;
     taken++;
+    return slot;
   }
 
   /** Whether a run has this slot, and it is still no whole effect. */
@@ -265,7 +272,7 @@ public final class SlotTable {
     pages.remove(slot.sequence());
     memory.add(-slot.bytes);
     if (slot.hasTerms) {
-      named.remove(this, slot);
+      named.remove(slot.row(), new NamedEffects.NamedSlot(promoter, slot.sequence()));
     }
     if (slot.isAnswered()) {
       memory.addAnswer(-slot.answer().body().length);
