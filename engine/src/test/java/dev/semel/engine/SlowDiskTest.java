@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
+import dev.semel.api.Transaction;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,6 +174,70 @@ class SlowDiskTest {
     assertThat(answer(group.submit(app.query((records, _) -> sum(records)))))
         .as("the late read of a is dropped")
         .isEqualTo("322");
+  }
+
+  /** Each read is done at one step, and handed to its primary at a later one. */
+  @Test
+  void aQueryThatRacesCommandsForAColdRowSeesEveryAnsweredOneAcrossViews() {
+    Random random = new Random(1);
+    group.heldReads = new ArrayList<>();
+    group.heldLaneReads = new ArrayList<>();
+    List<Runnable> ends = new ArrayList<>();
+    List<Integer> counts = new ArrayList<>(List.of(20));
+    List<Integer> leads = new ArrayList<>();
+    for (int step = 0; step < 4_000; step++) {
+      int answered = Collections.max(counts);
+      switch (random.nextInt(12)) {
+        case 0 -> onNumber(app.command(SlowDiskTest::count), counts::add);
+        case 1, 2 ->
+            onNumber(
+                app.query((records, _) -> records.get("b", Integer.class).orElseThrow()),
+                seen -> leads.add(seen - answered));
+        case 3, 4 -> readAll(group.heldReads, ends);
+        case 5 -> readAll(group.heldLaneReads, ends);
+        case 6, 7, 8, 9 -> {
+          if (!ends.isEmpty()) {
+            ends.remove(random.nextInt(ends.size())).run();
+          }
+        }
+        case 10 -> group.run(Duration.ofMillis(50));
+        default -> {
+          if (random.nextInt(4) == 0) {
+            group.checkpoint();
+            group.newView();
+          }
+        }
+      }
+      group.drain();
+    }
+
+    assertThat(counts).hasSizeGreaterThan(50).doesNotHaveDuplicates();
+    assertThat(leads).hasSizeGreaterThan(100).allMatch(lead -> lead >= 0);
+  }
+
+  private static int count(Transaction tx) {
+    int next = tx.get("b", Integer.class).orElseThrow() + 1;
+    tx.put("b", next);
+    return next;
+  }
+
+  private void onNumber(GroupRequest request, IntConsumer then) {
+    var _ =
+        group
+            .submit(request)
+            .thenAccept(
+                reply -> {
+                  if (reply instanceof GroupReply.Done) {
+                    then.accept(Integer.parseInt(body(reply)));
+                  }
+                });
+  }
+
+  private void readAll(List<Runnable> reads, List<Runnable> ends) {
+    reads.forEach(Runnable::run);
+    reads.clear();
+    ends.addAll(group.tasks());
+    group.tasks().clear();
   }
 
   private int sum(Records records) {

@@ -15,10 +15,17 @@ import org.junit.jupiter.api.Test;
 class MoneyInExamplesTest {
   private static final String PATH = "\"[^\"]*/(charge|refund|capture|payment_intent)s?\"";
 
+  /** A workflow's stage, a join and a sequence each name a handler of their own. */
+  private static final String BY_A_LIBRARY = "\\.(step\\(|each\\(|emit\\(tx, )[^;\n]*" + PATH;
+
   /** A call in Java or TypeScript, to the end of its statement, or one of the built-in outbox. */
   private static final Pattern CALL =
       Pattern.compile(
-          "(Effect|tx)\\.call\\([^;\n]*" + PATH + "[^;\n]*|\\{[^{}]*\"path\": ?" + PATH);
+          BY_A_LIBRARY
+              + "|(Effect|tx)\\.call\\([^;\n]*"
+              + PATH
+              + "[^;\n]*|\\{[^{}]*\"path\": ?"
+              + PATH);
 
   @Test
   void everyCallThatMovesMoneyNamesAHandler() throws IOException {
@@ -33,6 +40,8 @@ class MoneyInExamplesTest {
       }
     }
     assertThat(calls)
+        .hasSizeGreaterThan(15)
+        .filteredOn(call -> !call.matches(BY_A_LIBRARY))
         .hasSizeGreaterThan(12)
         .allSatisfy(call -> assertThat(call).containsAnyOf(".then(", "handler:", "\"name\""));
   }
