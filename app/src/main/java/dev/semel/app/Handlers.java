@@ -7,6 +7,7 @@ import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
 import dev.semel.api.Records;
 import dev.semel.api.Registry;
+import dev.semel.api.ReservedNames;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.app.codec.InputShapes;
@@ -14,7 +15,9 @@ import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.ServiceAnswer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -170,6 +173,11 @@ public final class Handlers {
    */
   public boolean isJar() {
     return worker == null && !app.equals(OUTBOX);
+  }
+
+  /** Whether a library's flow or a join waits for this effect's outcome. */
+  public static boolean isAwaited(EffectRow effect) {
+    return ReservedNames.isOfLibrary(effect.intent().handler()) || JoinPlace.of(effect) != null;
   }
 
   /** Why a request with this key and body cannot be given to any handler; or null. */

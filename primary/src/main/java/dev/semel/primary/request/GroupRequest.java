@@ -1,10 +1,9 @@
 package dev.semel.primary.request;
 
-import dev.semel.api.ReservedNames;
+import dev.semel.app.Handlers;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectRow;
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
@@ -198,7 +197,7 @@ public sealed interface GroupRequest {
   record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {
     /** Why this effect's pending outcome cannot be dropped; or null. */
     public static @Nullable String whyNot(EffectRow effect) {
-      return ReservedNames.isOfLibrary(effect.intent().handler()) || JoinPlace.of(effect) != null
+      return Handlers.isAwaited(effect)
           ? "a flow would wait for it for good; deploy a handler that takes it, or purge its key"
           : null;
     }
