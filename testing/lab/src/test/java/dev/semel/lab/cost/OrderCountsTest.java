@@ -27,7 +27,7 @@ class OrderCountsTest {
 
   // These are a backup's.
   private static final double SENT_BYTES = 722;
-  private static final double BACKUP_ALLOCATED_BYTES = 1_410;
+  private static final double BACKUP_ALLOCATED_BYTES = 1_310;
   private static final double STORED_BYTES = 521;
 
   private static final int SLICES = 10;
