@@ -433,6 +433,7 @@
 
 | Page | Status |
 |---|---|
+| [Short cores refuse requests before they are full](load/short-cores-refuse-requests.md) | open |
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |

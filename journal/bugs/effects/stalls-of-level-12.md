@@ -18,5 +18,12 @@ Status: open.
 | Beside a fork, `semel status` can advise `attach` or `--incomplete` where a new archive or a plain restore is right | Shown |
 | A primary with a full disk can hand over to a node whose disk is full too | In the simulator |
 | While every node refuses its jars, a deployment that lacks a handler needs no `--drop` | By reading |
+| On a disk that queries saturate, [a command's cold read waits for seconds](../../decisions/storage/cold-reads.md) | Shown |
+| After a restore that loses commands, `repeat --and-follow-ons` frees one waiting effect of a sequence at a time | By design of the mend |
+| After a restart of every member, an at-most-once undo that was stored before it needs `release`, even much later. So does a keyed one after `key-lifetime`. | By design of the mend |
+| Purging a key with an open join leaves a note for an operator, even if every call was withdrawn | By reading |
+| A join's early success is unheard while another call hangs, so a cancellation cannot undo it until that call ends | By design |
+| A removed application's pending outcomes of libraries stay until a handler of that name is deployed | By reading |
+| After restores of which some were abandoned before their first entry, a fenced call is held as unknown though it could be proved | One seed of an earlier build |
 
 **Closed.** A hand-over during a refused call's second attempt left that refusal unknown. It now waits for that attempt and starts none, as with a call that has no key. A refusal that was queued for its second call behind a pause took its outcome only at its turn, and now takes it at the release. `HeldRefusalsTest` has three cases for these, which failed before.

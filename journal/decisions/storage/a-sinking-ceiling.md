@@ -66,7 +66,7 @@ The peak ran on five disks of 125 MB/s, once for each build. Calm seconds had a 
 | Without borrowing | For 6 s the p99 was 133 to 185 ms. Then the backlog met its ceiling, and waits rose to 1.7 s. About 38,000 orders were given up. |
 | **With it** | None refused. The p99 was 129 to 193 ms and the longest wait 206. The first whole second afterwards had a p99 of 31, and the next 24. |
 
-**Neither run has an audit.** The lab's own processes died 27 and 14 s after the spell, we guess because the machine kept the disks in its memory. So the end of the second run's catch-up was not seen, and only the model says that it stays under the limit.
+**Neither run has an audit.** The lab's own processes died 27 and 14 s after the spell, because the machine's own disk of 24 GB was full, as their logs say. We had guessed at memory. So the end of the second run's catch-up was not seen, and only the model says that it stays under the limit.
 On a disk that is slower than the log alone, commits wait whatever the checkpoints do.
 
 ## Not built
