@@ -176,7 +176,10 @@ export class Application {
       } else if (otherwise === undefined) {
         throw new Error(`the join ${name} has broken, and needs its handler for that back`);
       } else {
-        for (const outcome of failuresFirst(joined)) immediate(otherwise(tx, outcome));
+        for (const outcome of failuresFirst(joined)) {
+          tx.turnTo(outcome.index);
+          immediate(otherwise(tx, outcome));
+        }
       }
     });
     return join;

@@ -119,7 +119,10 @@ export class Saga {
           ),
         );
       } else {
-        for (const part of parts) this.#onAnswered(tx, part);
+        for (const part of parts) {
+          tx.turnTo(part.outcome.index);
+          this.#onAnswered(tx, part);
+        }
       }
     });
     return {

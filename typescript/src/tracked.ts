@@ -117,6 +117,10 @@ export class TrackedRun implements Transaction {
     return this.tx.newOrigin();
   }
 
+  turnTo(index: number): void {
+    this.tx.turnTo(index);
+  }
+
   actFor(origin: string): void {
     this.tx.actFor(origin);
   }

@@ -127,6 +127,11 @@ export interface Transaction extends Records {
    * effect. What follows its last slash is that effect's `once` name, unless it has its own.
    */
   newOrigin(): string;
+  /**
+   * For a library that hands a join's outcomes on singly: call it once before each, with its index. Which run has an
+   * outcome depends on timing, so the origins and joins that follow are named by that outcome, and not by this run.
+   */
+  turnTo(index: number): void;
   /** Says that the next effect was stored with this origin, so that it is held if it may be a repeat. */
   actFor(origin: string): void;
 }
@@ -161,6 +166,7 @@ export class Run implements Transaction {
   readonly #cancelled = new Set<string>();
   #nextOrigin: string | undefined;
   #origins = 0;
+  #turn: number | undefined;
   #purges = false;
   #hasEnded = false;
 
@@ -234,7 +240,8 @@ export class Run implements Transaction {
       throw new TypeError("a join's effects all name the same outcome handler");
     }
     const [first, ...rest] = effects.map((effect) => this.#jsonOf(effect));
-    this.#effects.push(`{"joins":${effects.length},"waitsForAll":${waitsForAll},${first?.slice(1)}`, ...rest);
+    const head = JSON.stringify({ joins: effects.length, waitsForAll, turn: this.#turn });
+    this.#effects.push(`${head.slice(0, -1)},${first?.slice(1)}`, ...rest);
     for (const effect of effects) {
       if ("once" in effect && effect.once !== undefined) this.#onceNames.add(effect.once);
     }
@@ -290,7 +297,13 @@ export class Run implements Transaction {
 
   newOrigin(): string {
     // A sandbox gives none.
-    return `${this.origin ?? `0/0/0/0/~${randomUUID()}`}.${this.#origins++}`;
+    const run = this.origin ?? `0/0/0/0/~${randomUUID()}`;
+    return `${this.#turn === undefined ? run : `${run.split(".")[0]}.of${this.#turn}`}.${this.#origins++}`;
+  }
+
+  turnTo(index: number): void {
+    if (index !== this.#turn) this.#origins = 0;
+    this.#turn = index;
   }
 
   actFor(origin: string): void {

@@ -80,3 +80,23 @@ test("joined steps are undone whether they all succeed or one fails", () => {
   assert.ok(other.call("bank", "/2").isCancelled);
   assert.deepEqual(answer(other, "/2", "/undo/s2", "/undo/s1"), ["undone"]);
 });
+
+test("what a broken join's handler stores or joins is named by its outcome, whichever run has that", () => {
+  const app = new Application("shop");
+  const inner = app.join("inner", () => {});
+  const note = (tx: Transaction, { index }: JoinedOutcome) => {
+    tx.put(`origin${index}`, tx.newOrigin());
+    inner.emit(tx, [bank("/undo")]);
+  };
+  app.join("outer", () => {}, note);
+  const run = (origin: string, ...indexes: number[]) => {
+    const outcomes = indexes.map((index) => ({ index, context: "", outcome: { state: "refused", status: 402 } }));
+    const question = { app: "shop", kind: "outcome", name: "~join/outer", key: "k", input: {}, records: {}, origin };
+    return app.answer(JSON.stringify({ ...question, joined: { isWhole: false, outcomes } }));
+  };
+
+  for (const answer of [run("0/0/0/0/~j.of0.0", 0, 1), run("0/0/0/0/~j.of1.0", 1)]) {
+    assert.match(answer, /"origin1":"0\/0\/0\/0\/~j\.of1\.0"/);
+    assert.match(answer, /"turn":1,/);
+  }
+});

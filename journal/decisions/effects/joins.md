@@ -39,7 +39,7 @@ The shortcut is `HeldAnswers`. A success that is still a [slot](straight-path.md
 | A purge erases a kept success, and withdraws the last call | Nobody would learn of the success | Each joined orphan leaves a note for an operator, even if it was withdrawn. |
 | A handler catches the error of a join's second effect | The first would wait for ever | The run fails. |
 | A deployment gives a join its second handler, or takes it away | Failures would reach the handler for successes | The library checks what it is given, and an outcome that fits no handler stays pending. |
-| Every disk is put back, and another outcome comes last | An effect that the handler queues would get another name, and act twice | A whole join's run is named by the join, whose ID is made from the emitting run's name. A saga draws its undos' origins when the steps start. |
+| Every disk is put back, and another outcome comes last | An effect that the handler queues would get another name, and act twice | A join's runs are named by the join, whose ID is made from the emitting run's name, and [a broken one's also by each outcome](../../bugs/restore/a-broken-join-undoes-twice.md). A saga draws its undos' origins when the steps start. |
 | 32 answers of 64 KiB | One record would exceed a run's limit, for good | One record for each, and at most 32 effects. |
 
 A random ID or a new command ID would have been simpler, and was the first plan. The last row but one ruled both out.

@@ -43,7 +43,10 @@ public final class Join {
           if (joined.succeeded()) {
             onSuccess.accept(tx, joined.outcomes());
           } else {
-            joined.failuresFirst().forEach(outcome -> otherwise.handle(tx, outcome));
+            for (Outcome outcome : joined.failuresFirst()) {
+              tx.turnTo(outcome.index());
+              otherwise.handle(tx, outcome);
+            }
           }
         });
     return join;

@@ -187,7 +187,10 @@ public final class Saga {
       save(tx, it);
       onSuccess.accept(tx, List.copyOf(parts));
     } else {
-      parts.forEach(part -> stepOf(part).onAnswered(tx, part, part.origin()));
+      for (JoinedStep part : parts) {
+        tx.turnTo(part.index());
+        stepOf(part).onAnswered(tx, part, part.origin());
+      }
     }
   }
 

@@ -150,6 +150,11 @@ final class TrackedRun implements Transaction, State.Watcher {
   }
 
   @Override
+  public void turnTo(int index) {
+    tx.turnTo(index);
+  }
+
+  @Override
   public void actFor(String origin) {
     tx.actFor(origin);
   }

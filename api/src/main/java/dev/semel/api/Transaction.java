@@ -89,6 +89,15 @@ public interface Transaction extends Records {
   }
 
   /**
+   * For a library that hands a join's outcomes on singly: call it once before each, with its
+   * {@linkplain Outcome#index index}. Which run has an outcome depends on timing, so the origins
+   * and joins that follow are named by that outcome, and not by this run.
+   */
+  default void turnTo(int index) {
+    throw new UnsupportedOperationException("this class has no turnTo; test with Sandbox");
+  }
+
+  /**
    * Says that the next effect of this run was stored with this {@linkplain #newOrigin origin}. If a
    * lost history may have stored or emitted it too, the calls that it leads to are held.
    */

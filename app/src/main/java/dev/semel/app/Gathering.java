@@ -36,7 +36,6 @@ public final class Gathering {
   private final long commandId;
   private final JoinPlace join;
   private final List<GivenOutcome> inHand;
-  private boolean isWhole;
 
   /**
    * @param inHand the outcomes whose effects close with this run. The last has caused it.
@@ -47,11 +46,6 @@ public final class Gathering {
     this.inHand = inHand;
   }
 
-  /** Whether its handler is being given every outcome of the join. */
-  public boolean isWhole() {
-    return isWhole;
-  }
-
   /** Returns what the handler must be given now, or null if it must wait for more. */
   @Nullable Outcome gather(Transaction tx) {
     List<Outcome> due = new ArrayList<>(inHand);
@@ -59,8 +53,11 @@ public final class Gathering {
       return null;
     }
     due.sort(BY_INDEX);
-    isWhole = due.size() == join.size();
+    boolean isWhole = due.size() == join.size();
     GivenOutcome last = inHand.getLast();
+    if (!isWhole) {
+      tx.turnTo(last.index()); // All of a join's runs have one name.
+    }
     return new GivenOutcome(
         last.answer(),
         last.context(),

@@ -3,6 +3,7 @@ package dev.semel.app;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Cause;
+import dev.semel.api.Join;
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
@@ -71,6 +72,9 @@ public final class WriteSet<R> extends ConfinedRun
   private int origins;
   private int joins;
   private int unfinishedJoins;
+
+  /** 1 plus the index that was last given to {@link #turnTo}, or 0. */
+  private int turn;
 
   /** The handler's own copy of the input, which it may change. */
   private volatile byte @Nullable [] rawInput;
@@ -236,7 +240,7 @@ public final class WriteSet<R> extends ConfinedRun
     List<Effect> own = List.copyOf(members);
     JoinRules.check(own);
     requireLevel12("a join");
-    int id = joins++;
+    int id = turn * HandlerLimits.EFFECTS_PER_HANDLER + joins++;
     // Half a join would never end, so a handler cannot catch what stops it and go on.
     unfinishedJoins++;
     for (int i = 0; i < own.size(); i++) {
@@ -281,7 +285,18 @@ public final class WriteSet<R> extends ConfinedRun
   @Override
   public String newOrigin() {
     HandlerStack.requireRoom();
-    return askOwner(owner::origin).text() + "." + origins++;
+    return askOwner(owner::origin).text() + (turn == 0 ? "." : ".of" + (turn - 1) + ".") + origins++;
+  }
+
+  @Override
+  public void turnTo(int index) {
+    HandlerStack.requireSomeRoom();
+    checkRunning();
+    if (turn != Objects.checkIndex(index, Join.MOST_EFFECTS) + 1) {
+      turn = index + 1;
+      origins = 0;
+      joins = 0;
+    }
   }
 
   @Override

@@ -121,6 +121,7 @@ class StoredEffectsTest extends ThreeGroups {
 
     assertThat(read(1, "sum")).as("the message has run in this history").isOne();
     assertThat(actions()).isOne();
+    assertThat(keysSentBy(groups.get(1))).as("the service may go by sequences").hasSize(1);
   }
 
   @Test

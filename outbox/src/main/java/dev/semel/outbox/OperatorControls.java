@@ -1,6 +1,7 @@
 package dev.semel.outbox;
 
 import dev.semel.calls.CallEvent;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallRules.Objection;
 import dev.semel.calls.CallState.Doubt;
@@ -186,6 +187,11 @@ public final class OperatorControls {
     if (isMarkingRestored()) {
       // A later primary would take the repeated effect for one of the copy that has no mark yet.
       return "the effects of the restored copy are still being read; try again";
+    }
+    JoinPlace join = JoinPlace.of(effect.row());
+    if (repeat.andFollowOns() && join != null && join.canBreakEarly() && doubts.covers(effect.row())) {
+      return "another history may have run its join's handler for the other effects, so repeat it"
+          + " without its follow-ons";
     }
     return ruleOn(new CallEvent.Repeat(), repeat.repeats(), effect);
   }

@@ -273,7 +273,7 @@ final class ActionKeys {
     return nameOfRun(chain, effect);
   }
 
-  /** The same for the run that gets a whole join, whichever of its outcomes came last. */
+  /** The same for all the runs of a join, in whatever order its outcomes come. */
   static UUID nameOfRun(long secret, EffectRow parent, JoinPlace join) {
     return nameOfRun(chainOf(secret, parent), new ByteWriter().int8(4).int64(join.id()));
   }

@@ -377,7 +377,7 @@ final class HandlerRun implements RunOwner<RowRef> {
         : fields;
   }
 
-  /** It is the same in every history, since the name of a join's last run is made from it. */
+  /** It is the same in every history, since the name of a join's runs is made from it. */
   private long firstJoinId() {
     if (parent != null && firstJoinId == 0) {
       firstJoinId = requireNonNull(namer).nameOf(this).getMostSignificantBits() >>> 2;

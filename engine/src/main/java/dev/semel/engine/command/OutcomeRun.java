@@ -32,7 +32,6 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   private final @Nullable JoinPlace join;
   private final HeldAnswers heldAnswers;
   private List<Slot> companions = List.of();
-  private @Nullable Gathering gathering;
 
   OutcomeRun(
       EffectRow row, @Nullable LiveChain chain, HandlerFailures failures, HeldAnswers heldAnswers) {
@@ -80,8 +79,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
     if (app != null && join == null) {
       handler = app.outcome(row.intent(), answer, isOfMessage);
     } else if (app != null && join != null) {
-      gathering = gather(join, answer, isOfMessage);
-      handler = app.outcome(row.intent(), gathering);
+      handler = app.outcome(row.intent(), gather(join, answer, isOfMessage));
     }
     if (handler == null) {
       var lack = apps.lacks(row.appKey().app(), kind(), handlerName());
@@ -128,7 +126,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
 
   @Override
   public final UUID nameOf(HandlerRun run) {
-    return join != null && gathering != null && gathering.isWhole()
+    return join != null
         ? ActionKeys.nameOfRun(run.secret(), row, join)
         : ActionKeys.nameOfRun(run.secret(), row, isWithdrawn, this::id);
   }

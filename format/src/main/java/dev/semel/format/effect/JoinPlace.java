@@ -23,6 +23,11 @@ public record JoinPlace(long id, int index, int size, boolean waitsForAll) {
     return new JoinPlace(in.varint(), in.int8(), shape >> 1, (shape & 1) != 0);
   }
 
+  /** Whether its join's handler can run while this effect is open. */
+  public boolean canBreakEarly() {
+    return size > 1 && !waitsForAll;
+  }
+
   /** The same place, with an ID that is not negative. */
   public JoinPlace withId(long next) {
     return new JoinPlace(next, index, size, waitsForAll);

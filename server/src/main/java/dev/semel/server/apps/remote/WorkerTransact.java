@@ -46,7 +46,8 @@ record WorkerTransact(
       @Nullable String context,
       @Nullable String origin,
       @Nullable Integer joins,
-      @Nullable Boolean waitsForAll) {
+      @Nullable Boolean waitsForAll,
+      @Nullable Integer turn) {
     Emitted {
       require((call == null) != (send == null), "an effect has either a call or a send");
       require(context == null || handler != null, "an effect with a context needs a handler");
@@ -135,6 +136,9 @@ record WorkerTransact(
         require(
             first.joins > 0 && first.joins <= all.size() - next,
             "joins counts its own effect and those that follow it");
+        if (first.turn != null) {
+          tx.turnTo(first.turn);
+        }
         tx.emitJoined(
             all.subList(next, next + first.joins).stream().map(Emitted::effect).toList(),
             Boolean.TRUE.equals(first.waitsForAll));

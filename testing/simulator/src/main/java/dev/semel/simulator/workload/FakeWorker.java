@@ -124,6 +124,7 @@ public final class FakeWorker implements Worker {
     private final Map<String, @Nullable Object> written = new HashMap<>();
     private final Question question;
     private int origins;
+    private @Nullable String turn;
 
     Recorder(Question question) {
       this.question = question;
@@ -144,7 +145,13 @@ public final class FakeWorker implements Worker {
           yield question.emitted().contains((String) arguments[0]);
         }
         case "toJson" -> Codecs.writeMessage(arguments[0]);
-        case "newOrigin" -> question.origin() + "." + origins++;
+        case "newOrigin" -> (turn == null ? question.origin() : turn) + "." + origins++;
+        case "turnTo" -> {
+          turn = requireNonNull(question.origin()).split("\\.", 2)[0] + ".of" + arguments[0];
+          origins = 0;
+          changes.add(real -> repeat(method, real, arguments));
+          yield null;
+        }
         case "get" -> {
           read.add((String) arguments[0]);
           if (written.containsKey((String) arguments[0])) {
