@@ -569,6 +569,7 @@
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
+| [A broken join could undo a success twice after a history was lost](restore/a-broken-join-undoes-twice.md) | fixed |
 | [A bucket's replica at another port counted as the original](restore/bucket-copy-at-another-port-passes-for-complete.md) | fixed |
 | [A call is repeated while a dropped call with its `once` name may be running](restore/dropped-names-call-is-repeated-too-soon.md) | fixed |
 | [A call that a lost history had repeated was said never to have acted](restore/lost-repeat-reads-as-never-acted.md) | fixed |

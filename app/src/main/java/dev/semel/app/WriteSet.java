@@ -3,8 +3,8 @@ package dev.semel.app;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Cause;
-import dev.semel.api.Join;
 import dev.semel.api.Effect;
+import dev.semel.api.Join;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision.Touched;
@@ -285,7 +285,9 @@ public final class WriteSet<R> extends ConfinedRun
   @Override
   public String newOrigin() {
     HandlerStack.requireRoom();
-    return askOwner(owner::origin).text() + (turn == 0 ? "." : ".of" + (turn - 1) + ".") + origins++;
+    return askOwner(owner::origin).text()
+        + (turn == 0 ? "." : ".of" + (turn - 1) + ".")
+        + origins++;
   }
 
   @Override

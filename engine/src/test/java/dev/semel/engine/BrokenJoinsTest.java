@@ -22,7 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A broken join's success is refunded once, though a lost history had another order of outcomes. */
+/**
+ * A broken join's success is refunded once, though a lost history had another order of outcomes.
+ */
 class BrokenJoinsTest extends ThreeGroups {
   private static final Effect SUCCESS = Effect.send("shop", keyIn(1), "add", 1);
   private static final Effect FAILURE = Effect.send("shop", keyIn(2), "refuse", 1);

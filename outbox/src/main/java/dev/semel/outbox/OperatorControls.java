@@ -1,7 +1,6 @@
 package dev.semel.outbox;
 
 import dev.semel.calls.CallEvent;
-import dev.semel.format.effect.JoinPlace;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallRules.Objection;
 import dev.semel.calls.CallState.Doubt;
@@ -10,6 +9,7 @@ import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
@@ -189,7 +189,10 @@ public final class OperatorControls {
       return "the effects of the restored copy are still being read; try again";
     }
     JoinPlace join = JoinPlace.of(effect.row());
-    if (repeat.andFollowOns() && join != null && join.canBreakEarly() && doubts.covers(effect.row())) {
+    if (repeat.andFollowOns()
+        && join != null
+        && join.canBreakEarly()
+        && doubts.covers(effect.row())) {
       return "another history may have run its join's handler for the other effects, so repeat it"
           + " without its follow-ons";
     }
