@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What one backup makes of some groups' entries: it reads each from a prepare of its own, and
@@ -33,7 +34,7 @@ record BackupCounts(long sentBytes, long allocatedBytes, long storedBytes) {
 
   /** {@code logs} has each group's entries, in the parts that its checkpoints take. */
   static BackupCounts of(List<List<List<Entry>>> logs, Path folder)
-      throws IOException, DamagedDisk {
+      throws IOException, DamagedDisk, InterruptedException {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long sentBytes = 0;
     long allocatedBytes = 0;
@@ -50,8 +51,16 @@ record BackupCounts(long sentBytes, long allocatedBytes, long storedBytes) {
           allocatedBytes += threads.getCurrentThreadAllocatedBytes();
         }
         store.flush();
+        awaitKeyMaps(store, logs.size());
       }
       return new BackupCounts(sentBytes, allocatedBytes, writtenBytes() - writtenBefore);
+    }
+  }
+
+  /** Another thread builds them by the clock, and a write allocates more until they are there. */
+  private static void awaitKeyMaps(StateStore store, int groups) throws InterruptedException {
+    while (!IntStream.range(0, groups).allMatch(store::prepareToLead)) {
+      Thread.sleep(10);
     }
   }
 
