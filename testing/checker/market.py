@@ -127,7 +127,7 @@ async def settle(node: int, effect: Json) -> bool:
     status, number = answers.get(effect["idempotencyKey"], (0, 0) if effect["repeatable"] else (402, -1))
     verb = f"resolve?outcome={'succeeded' if status == 200 else 'refused&expect=unknown'}&status={status}&"
     target = f"/v1/effects/{effect['id']}/{verb if status else 'repeat?'}repeats={effect['repeats']}"
-    await ask(None, "POST", target, json.dumps({"n": number}).encode() * bool(status), seconds=3, among=[node])
+    await ask(None, "POST", target, json.dumps({"n": number}).encode() * bool(status), among=[node])
     return True
 
 

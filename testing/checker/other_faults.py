@@ -92,7 +92,8 @@ def deploy_lane(rng: random.Random) -> None:
     sure, number = [0], 0
     while not over.wait(rng.choice([1, 4, 10])) or not sure or sure[-1] % 3 == 2:
         back, number, began = len(sure) > 1 and rng.random() < 0.3 and "restore" not in faults, number + 1, now()
-        (settings := folder / "settings.toml").write_text(f"settings.flow.number = '{number}'\n")
+        setting = "market.patience = '4s'" if options.market else f"flow.number = '{number}'"
+        (settings := folder / "settings.toml").write_text(f"settings.{setting}\n")
         words: list[object] = ["--rollback"] if back else [build_jar(number)]
         words += ["--settings", settings] * (not back and not options.old)
         done = cli("deploy", *words, "--timeout", "20s")
