@@ -6,7 +6,7 @@ A model that did not write the code tried commit 3d1b8e45f on real processes, on
 
 | Tried | Result |
 |---|---|
-| The rolling upgrade from b3d71c79, five nodes, 100 orders and 20 flows a second | It passes, and the audit of 18,667 orders is clean. The longest wait was 7.4 s. |
+| The rolling upgrade from b3d71c79, five nodes, 100 orders and 20 flows a second | It passes, and the audit of 18,667 orders is clean. The longest wait was 7.4 s. A second run, of 38da641ac, passes too, with 20,683 orders and a wait of 11 s. |
 | A standby of three nodes takes over, and is kept `borrowing` by a file in the place of its next folder of parts. Its primary is killed under load, and then all nodes. | No group counts as attached, calls go on, and `backup status` exits with 3. |
 | A second take-over from that cluster; then every borrowed file is damaged | It borrows too, and a drill is refused. Restarted and idle, it replaces its loans by itself. A third restore has all 643 keys, and no call acted twice. |
 | A standby follows a cluster of b3d71c79 and takes over; then the old parts are damaged | The next restore has all 210 keys. |
