@@ -1,5 +1,9 @@
 package dev.semel.server.apps;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -22,6 +26,20 @@ class ThreadClockTest {
   @AfterEach
   void end() {
     ended.complete(null);
+  }
+
+  @Test
+  void aThreadThatRunsIsNotBlocked() {
+    assertThat(ThreadClock.ofCurrentThread().isBlocked()).isFalse();
+  }
+
+  @Test
+  void aWaitForInputIsTheRunsOwnAlthoughJavaCallsItRunnable() throws Exception {
+    Pipe pipe = Pipe.open();
+    try (var source = pipe.source();
+        var _ = pipe.sink()) {
+      awaitBlocked(start(() -> source.read(ByteBuffer.allocate(1))), false);
+    }
   }
 
   @Test
