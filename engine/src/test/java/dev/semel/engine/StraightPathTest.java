@@ -315,6 +315,37 @@ class StraightPathTest {
     assertThat(count(Event.SLOT_CLOSED)).isEqualTo(22);
   }
 
+  /** A busy group's answers fill their room in a moment, so their own wait hides its backlog. */
+  @Test
+  void theWaitOfSlotsThatAnswersHoldBackShowsHowFarTheLoopIsBehind() {
+    group.limits = Limits.DEFAULT.withLittleMemory(80);
+    pay.delayMillis = _ -> 1_000_000;
+    group.newView();
+    app.run(tx -> tx.emit(Effect.call("pay", "/charge", 0)));
+    group.runSeconds(2);
+    pay.delayMillis = body -> Integer.parseInt(body) <= 10 ? 100 : 700;
+    emitInOneTurn(1, 41);
+    group.backupsAnswer = false;
+    group.ask(app.command(calls(41, 43)));
+    group.takesTurns = false;
+    group.run(Duration.ofMillis(150));
+    group.backupsAnswer = true;
+    group.run(Duration.ofMillis(560));
+    assertThat(pay.calls).doesNotContain("41");
+
+    List<Duration> behind = new ArrayList<>();
+    app.onOutcome =
+        (_, _) -> {
+          behind.add(Duration.ofNanos(group.primary.behindNanos()));
+          group.freeze(Duration.ofMillis(10));
+        };
+    group.takesTurns = true;
+    group.runSeconds(1);
+
+    assertThat(behind.subList(10, 25)).allMatch(it -> it.toMillis() > 600);
+    assertThat(group.primary.behindNanos()).isZero();
+  }
+
   @Test
   void aFollowOnThatALostHistoryMayHaveSentIsNoSlot() {
     app.onOutcome =

@@ -523,7 +523,10 @@ public final class DestinationQueue {
       outcomeNanos = nowNanos - oldest.dueNanos() - RECOVERY_NANOS;
     }
     outcomeNanos = Math.max(outcomeNanos, outcomesAreBehind ? slotAnswerNanos(nowNanos) : 0);
-    return Math.max(callNanos > 0 && maySend(nowNanos) ? callNanos : 0, outcomeNanos);
+    // Answers wait only until they fill their room. The rest of a backlog then waits as calls.
+    boolean awaitsHandlers = outcomeNanos > 0 && !acknowledgements.hasRoom();
+    boolean callsCount = callNanos > 0 && (awaitsHandlers || maySend(nowNanos));
+    return Math.max(callsCount ? callNanos : 0, outcomeNanos);
   }
 
   /** For how long an answered slot has waited for its handler, or 0. */

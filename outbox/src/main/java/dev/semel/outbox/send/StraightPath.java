@@ -65,7 +65,7 @@ public final class StraightPath implements Dispatcher.Successes {
 
   private int lastRunSize = 1;
 
-  /** Whether the last dispatch ran out of time, and since when each has. */
+  /** Whether the last dispatch ran out of time or met late handlers, and since when each has. */
   private boolean cutShort;
 
   private long cutShortNanos;
@@ -181,11 +181,13 @@ public final class StraightPath implements Dispatcher.Successes {
    * anything else stands in their way, all unsent slots become whole effects.
    */
   public void dispatch(long nowNanos, LongPredicate maySend) {
-    for (boolean isFirst = true; hasCommitted() && !awaitsHandlers(); isFirst = false) {
+    for (boolean isFirst = true; hasCommitted(); isFirst = false) {
+      if (awaitsHandlers()) {
+        onCutShort(nowNanos);
+        return;
+      }
       if (!ports.mayCall() || (!isFirst && ports.nanos() - nowNanos > Dispatcher.SLICE_NANOS)) {
-        cutShortNanos = cutShort ? cutShortNanos : nowNanos;
-        cutShort = true;
-        isLate = nowNanos - cutShortNanos > LATE_NANOS;
+        onCutShort(nowNanos);
         ports.requestCalls();
         return;
       }
@@ -202,6 +204,12 @@ public final class StraightPath implements Dispatcher.Successes {
     }
     cutShort = false;
     isLate = false;
+  }
+
+  private void onCutShort(long nowNanos) {
+    cutShortNanos = cutShort ? cutShortNanos : nowNanos;
+    cutShort = true;
+    isLate = nowNanos - cutShortNanos > LATE_NANOS;
   }
 
   /** To promote slots for this would make an overloaded loop's calls dearer still. */
@@ -231,7 +239,7 @@ public final class StraightPath implements Dispatcher.Successes {
     return isLate;
   }
 
-  /** For how long a slot has waited only because the loop had no time to call. */
+  /** For how long a slot has waited only because the loop had no time for calls or handlers. */
   public long behindNanos(long nowNanos) {
     return cutShort ? Math.min(nowNanos - cutShortNanos, freshNanos(nowNanos)) : 0;
   }
