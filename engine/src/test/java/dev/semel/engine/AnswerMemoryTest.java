@@ -118,6 +118,18 @@ class AnswerMemoryTest {
     assertThat(pay.calls.size()).isBetween(expected, expected + MOST_HELD);
   }
 
+  @Test
+  void butNotForAnswersThatCannotBeAskedForAgain() {
+    pay.delayMillis = _ -> 9000;
+    pay.instead = _ -> new Result.Response(200, _ -> null, new byte[0], false, 0);
+    startWithABacklog(
+        Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(2 * EFFECTS));
+    group.diskRoom = new DiskRoom(0, 1L << 40, 1L << 40);
+    group.runSeconds(5);
+
+    assertThat(pay.calls.size()).isBetween(1, MOST_HELD / 4);
+  }
+
   /** All calls are in flight when the disk fills, so no handler can take their answers. */
   private void letAThirdPartysAnswersSuddenlyGrow() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);

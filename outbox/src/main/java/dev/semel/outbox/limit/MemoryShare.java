@@ -72,11 +72,11 @@ public final class MemoryShare {
   }
 
   /**
-   * Whether answers of this size would fit, whatever the other primaries use: in the queue's own
+   * Whether more answers of this size would fit, whatever the other primaries use: in the queue's own
    * part, and in its primary's share of a spool with this much room.
    */
   public boolean couldKeep(long someBytes, long spoolBytes) {
-    return someBytes - ownBytes() < spoolBytes / budget.primaries();
+    return someBytes + activeBytes - ownBytes() < spoolBytes / budget.primaries();
   }
 
   /**

@@ -452,13 +452,14 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /**
    * An answer that finds no memory goes to the spool. On a disk that is short, a third party gets
    * only as many calls as those two have room for at their largest. The disk's reserve counts,
-   * since waiting calls hold back the expiry that would free it.
+   * since waiting calls hold back the expiry that would free it. Handlers and other queues may take
+   * that first, so it does not count for calls that cannot be repeated.
    */
   private boolean hasRoomForAnswers(int calls) {
     DiskRoom disk = ports.diskRoom();
     return protocol.keepsAnswers()
         || !disk.isShort()
-        || memory.couldKeep((long) calls * ServiceAnswer.MAX_BODY_BYTES, disk.forSpool());
+        || memory.couldKeep((long) calls * ServiceAnswer.MAX_BODY_BYTES, hasUnrepeatableCalls() ? 0 : disk.forSpool());
   }
 
   /** Takes answers back from the spool, for as long as they find memory. */

@@ -14,6 +14,14 @@ class MemoryShareTest {
   private final List<MemoryShare> queues =
       Stream.generate(() -> new MemoryShare(budget, 10)).limit(10).toList();
 
+  @Test
+  void answersThatAwaitTheirHandlersTakeTheRoomOfThoseToCome() {
+    MemoryShare queue = queues.getFirst();
+    assertThat(queue.couldKeep(3 * MEGABYTE, 0)).isTrue();
+    queue.addAnswer(3 * MEGABYTE);
+    assertThat(queue.couldKeep(3 * MEGABYTE, 0)).isFalse();
+  }
+
   /** Starts calls of a megabyte each until there is no room, and returns how many. */
   private static int fill(MemoryShare queue) {
     int calls = 0;
