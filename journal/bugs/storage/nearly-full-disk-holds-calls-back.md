@@ -13,6 +13,6 @@ The calls that wait keep their orders from expiring, and expiry is what would fr
 Every such call also lost its slot, and became a whole effect, which costs more.
 
 **Fix.** The spool takes answers down to 256 MiB free, and commands stop well above that. Each primary now counts its share of the difference as room, which at the peak is over 500 more calls to each third party. Slots obey the same rule.
-The queues of one primary each count that share whole, since the node's spare memory is not counted at all. An answer that fits nowhere is a timeout, as on any disk.
+The queues of one primary each count that share whole, since the node's spare memory is not counted at all. An answer that fits nowhere is a timeout, as on any disk, so [calls that cannot be repeated go without that room](a-short-disk-loses-answers.md).
 
 **Test.** `AnswerMemoryTest.theDisksReserveCountsAsRoomForAThirdPartysAnswers`. It made 8 calls where 300 had room. The fix has not been run on real nodes, and the 500 are arithmetic.
