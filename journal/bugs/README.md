@@ -439,6 +439,7 @@
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
 | [A cold cluster refuses requests while its load climbs](load/cold-start-refuses-requests.md) | fixed |
 | [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
+| [A hot group admitted orders while its calls ran seconds late](load/held-calls-were-no-debt.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
 | [Key maps took a handler's memory](load/key-maps-took-a-handlers-memory.md) | fixed |
 | [Large replies to messages exhausted the heap](load/large-replies-to-messages-exhaust-the-heap.md) | fixed |
@@ -772,6 +773,7 @@
 | [A record's old value stayed on disk for ever](storage/replaced-row-stays-on-disk.md) | fixed |
 | [A replica that had moved away left its rows in shared files](storage/moved-replica-escapes-erasure.md) | fixed |
 | [A second view lifted the read limit](storage/second-view-lifts-the-read-limit.md) | fixed |
+| [A short disk and a small heap lose answers that cannot be asked for again](storage/a-short-disk-loses-answers.md) | fixed |
 | [A snapshot carried a purged value without its erasure](storage/snapshot-drops-an-erasure.md) | fixed |
 | [A snapshot left no room to compact](storage/snapshot-leaves-no-room-to-compact.md) | fixed |
 | [A stuck effect keeps all the records of its key](storage/stuck-effect-keeps-a-busy-key.md) | fixed |

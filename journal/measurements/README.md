@@ -29,6 +29,7 @@
 | [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
 | [The seeds that failed at level 12](checks/seeds-of-level-12.md) | latest |
 | [Trying `once` names and `check-upgrade` from outside](checks/trying-once-names.md) | latest |
+| [Trying admission, boots and full disks from outside](checks/trying-admission-and-full-disks.md) | latest |
 | [Trying even checkpoints, LZ blocks and the replication loop](checks/trying-the-store-and-the-loops.md) | latest |
 | [Trying forks, repeated restores and lagging listings](checks/trying-forks-and-listings.md) | latest |
 | [Trying fresh clocks and held refusals on real nodes](checks/trying-fresh-clocks-and-held-refusals.md) | latest |

@@ -123,7 +123,8 @@ class AnswerMemoryTest {
     pay.delayMillis = _ -> 9000;
     pay.instead = _ -> new Result.Response(200, _ -> null, new byte[0], false, 0);
     startWithABacklog(
-        Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(2 * EFFECTS));
+        Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO)
+            .withConcurrency(2 * EFFECTS));
     group.diskRoom = new DiskRoom(0, 1L << 40, 1L << 40);
     group.runSeconds(5);
 

@@ -72,8 +72,8 @@ public final class MemoryShare {
   }
 
   /**
-   * Whether more answers of this size would fit, whatever the other primaries use: in the queue's own
-   * part, and in its primary's share of a spool with this much room.
+   * Whether more answers of this size would fit, whatever the other primaries use: in the queue's
+   * own part, and in its primary's share of a spool with this much room.
    */
   public boolean couldKeep(long someBytes, long spoolBytes) {
     return someBytes + activeBytes - ownBytes() < spoolBytes / budget.primaries();

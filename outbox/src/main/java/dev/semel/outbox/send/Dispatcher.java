@@ -459,7 +459,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     DiskRoom disk = ports.diskRoom();
     return protocol.keepsAnswers()
         || !disk.isShort()
-        || memory.couldKeep((long) calls * ServiceAnswer.MAX_BODY_BYTES, hasUnrepeatableCalls() ? 0 : disk.forSpool());
+        || memory.couldKeep(
+            (long) calls * ServiceAnswer.MAX_BODY_BYTES,
+            hasUnrepeatableCalls() ? 0 : disk.forSpool());
   }
 
   /** Takes answers back from the spool, for as long as they find memory. */
