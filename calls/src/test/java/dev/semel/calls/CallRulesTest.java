@@ -66,6 +66,8 @@ class CallRulesTest {
   @Test
   void anUnsentCallWithNoTermsNeedsNoTimeAndAllocatesNothing() {
     Protection[] protections = {Protection.FENCE, KEY, Protection.none("https://sms")};
+    // This also loads the classes that the loop uses, which allocates.
+    assertThat(CallState.of(EffectProgress.PLAIN, false, Doubt.NONE)).isEqualTo(CallState.UNSENT);
     assertThat(List.of(protections))
         .map(it -> CallRules.next(CallState.UNSENT, null, it, CallTime.UNKNOWN))
         .containsExactly(Action.SEND, Action.MARK, Action.MARK);
