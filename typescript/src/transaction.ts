@@ -167,6 +167,7 @@ export class Run implements Transaction {
   #nextOrigin: string | undefined;
   #origins = 0;
   #turn: number | undefined;
+  readonly #spentTurns = new Set<number | undefined>();
   #purges = false;
   #hasEnded = false;
 
@@ -302,7 +303,12 @@ export class Run implements Transaction {
   }
 
   turnTo(index: number): void {
-    if (index !== this.#turn) this.#origins = 0;
+    if (index === this.#turn) return;
+    if (this.#spentTurns.has(index)) {
+      throw new Error(`turnTo(${index}) would repeat that outcome's names; turn to each only once`);
+    }
+    if (this.#origins > 0) this.#spentTurns.add(this.#turn);
+    this.#origins = 0;
     this.#turn = index;
   }
 

@@ -100,3 +100,14 @@ test("what a broken join's handler stores or joins is named by its outcome, whic
     assert.match(answer, /"turn":1,/);
   }
 });
+
+test("no run returns to an outcome that has named something", () => {
+  const app = new Application("shop").command("return", any, (tx) => {
+    tx.turnTo(0);
+    tx.newOrigin();
+    tx.turnTo(1);
+    assert.throws(() => tx.turnTo(0), /would repeat/);
+    return "refused";
+  });
+  assert.equal(new Sandbox(app).command("k", "return", null), "refused");
+});

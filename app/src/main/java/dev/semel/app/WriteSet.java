@@ -76,6 +76,9 @@ public final class WriteSet<R> extends ConfinedRun
   /** 1 plus the index that was last given to {@link #turnTo}, or 0. */
   private int turn;
 
+  /** A bit for each earlier {@link #turn} that named an origin or a join. */
+  private long spentTurns;
+
   /** The handler's own copy of the input, which it may change. */
   private volatile byte @Nullable [] rawInput;
 
@@ -295,6 +298,13 @@ public final class WriteSet<R> extends ConfinedRun
     HandlerStack.requireSomeRoom();
     checkRunning();
     if (turn != Objects.checkIndex(index, Join.MOST_EFFECTS) + 1) {
+      if ((spentTurns & 1L << (index + 1)) != 0) {
+        throw new IllegalStateException(
+            "turnTo(" + index + ") would repeat that outcome's names; turn to each only once");
+      }
+      if (origins + joins > 0) {
+        spentTurns |= 1L << turn;
+      }
       turn = index + 1;
       origins = 0;
       joins = 0;

@@ -55,6 +55,12 @@ class JoinTest implements Application {
         (tx, what) -> {
           switch (what) {
             case "eager" -> eager.emit(tx, THREE, "c");
+            case "return" -> {
+              tx.turnTo(0);
+              tx.newOrigin();
+              tx.turnTo(1);
+              tx.turnTo(0);
+            }
             case "patient" -> patient.emit(tx, THREE, "c");
             case "twice" -> {
               eager.emit(tx, List.of(bank("/0"), bank("/1")), "a");
@@ -74,6 +80,12 @@ class JoinTest implements Application {
         });
     registry.query("heard", (records, _) -> records.get("heard", String.class).orElse(""));
     registry.query("count", (records, _) -> records.names("", null, 100).size());
+  }
+
+  @Test
+  void noRunReturnsToAnOutcomeThatHasNamedSomething() {
+    assertThatThrownBy(() -> box.command("k", "do", "\"return\""))
+        .hasStackTraceContaining("turnTo(0) would repeat");
   }
 
   @Test
