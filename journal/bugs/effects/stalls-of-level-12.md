@@ -25,5 +25,11 @@ Status: open.
 | A join's early success is unheard while another call hangs, so a cancellation cannot undo it until that call ends | By design |
 | A removed application's pending outcomes of libraries stay until a handler of that name is deployed | By reading |
 | After restores of which some were abandoned before their first entry, a fenced call is held as unknown though it could be proved | One seed of an earlier build |
+| A record's enum whose static initialiser hangs holds each node's loop once for 11 s. Other keys waited up to 29 s. | Shown |
+| A broken join calls its second handler up to 32 times within one run's limits. Beyond them, its outcome stays pending. | By reading |
+| On a short disk, one at-most-once call can start on the reserve while waiting answers fill the memory. If the reserve goes too, it becomes unknown. So can calls that began before the disk was short. | By reading |
+| A boot with the largest log takes 75 to 80% of the heap. With full key maps it is not shown to fit. | Shown with empty stores |
+| A command behind its key's purge waits 2 to 4 s or more, and can get 503 | Shown |
+| A state's record that got a lifetime before it was listed keeps its entry after it expires, until `~relist` | By reading |
 
 **Closed.** A hand-over during a refused call's second attempt left that refusal unknown. It now waits for that attempt and starts none, as with a call that has no key. A refusal that was queued for its second call behind a pause took its outcome only at its turn, and now takes it at the release. `HeldRefusalsTest` has three cases for these, which failed before.

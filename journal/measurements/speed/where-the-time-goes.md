@@ -121,9 +121,51 @@ These are single runs with clean audits. The first two are of builds from just b
 | At the peak: a kill; the return; a pause; its end | Longest waits of 709, 334, 930 and 264 ms, with none refused. The targets are 600 and 250. |
 | The headline, for five minutes | A usual second's p99 was 21.5 ms until second 119. Then [its disk of 24 GB was full](the-collapse-on-a-disk.md), and 31% of the run was refused. |
 
-### What stands in the way
+### What stood in the way
 
 - **The estimates were too high.** Slots were to save 25 to 40 µs, and [saved 10](../../decisions/effects/straight-path.md). One runner with a reused context [saved allocation and no time](../../decisions/applications/one-runner.md). Both estimates counted objects, and what costs is memory and code that are cold at each visit.
 - **The wait was bought with CPU.** [The loop for replication](../../decisions/load/a-loop-for-replication.md) took 5 ms off the median for 10% of the loops' time, and longer turns give some of each back.
 - **The store's writers take 21 µs,** as before, where 4 are needed.
 - **An order still runs four outcome handlers,** which took 40 µs before the rebuild. Joining them is not built.
+
+## After the second attempt
+
+These are three runs of five minutes of `4a67a696`, preloaded, in turn with the release. The manual has [each run](../../../docs/performance.md#the-headline). All audits were clean.
+
+| Medians of three | `b3d71c79` | Now | Limit |
+|---|---|---|---|
+| The nodes' CPU for an order | 226 µs | 178 µs | 44 µs |
+| The loops | 182 | 138 | 36 |
+| The store's writers | 22.5 | 21.2 | 4 |
+| The log's threads | 6.0 | 6.9 | 3 |
+| The collector | 8.8 | 5.1 | 1 |
+| A client's wait: typical; slowest 1%; slowest | 20.3; 72; 1,608 ms | 14.7; 26.9; 152 ms | 3.5 ms |
+| A usual second's p99 | 61 ms | 22.9 ms | |
+| The 15th worst second's p99 | 112 ms | 35 ms | |
+
+The ratio is 0.79, against 0.86 before and a target of 0.65. **No run collapsed or refused, and none held:** their p99s were 29.2, 25.2 and 26.9 ms. Most of the worst spells of 20 s had slow syncs or withheld cores.
+
+One traced run of `05aba23e` on another machine, whose host withheld seven cores for its first 15 s, gives the rest. The five nodes differ by under 4%.
+
+| Cores of one node | Computing | In the kernel | Waiting for a processor | On the disk |
+|---|---|---|---|---|
+| Loops | 2.07 | 0.21 | 0.50 | 0 |
+| The log's threads | 0.06 | 0.09 | 0.10 | 0.43 |
+| The store's | 0.30 | 0.16 | 0.18 | 0.34 |
+
+| Seconds, by their p99 | Median wait | p99 | Slow syncs | Withheld by the host, ms | Nodes' collectors at work, ms |
+|---|---|---|---|---|---|
+| The best half | 15.0 | 24.4 | 0.4 | 471 | 86 |
+| Up to 90% | 24.8 | 76.4 | 19.2 | 1,851 | 168 |
+| The last 10% | 64.8 | 1,391 | 87.9 | 6,963 | 428 |
+
+**Our guesses were wrong again.** Ablations bounded each design that was to halve a layer, and none would have.
+
+| Guess | Finding |
+|---|---|
+| Half of the loops' time is paid by the turn | [A sixth is.](what-a-turn-costs.md) Every new design of a turn traded about 3 µs for 1 ms, as a plain change of pace does. |
+| The engine is bound by cold code | [Batches of three times the size gain 0.6%.](what-bounds-the-engine.md) Look-ups of new keys were the one large item, and the engine fell to 0.91. |
+| One step makes the store's writers dear | [No part is over a quarter](what-a-checkpoint-costs.md) |
+| Joined outcomes save 7 to 13 µs | [A join costs 1.04](../../decisions/effects/joins.md), since handlers' runs had become cheap |
+
+We know of no design that reaches 0.65. The last few milliseconds of the p99 could be bought with a shorter pace, which was not tried over five minutes. [Short cores](../../bugs/load/short-cores-refuse-requests.md) are the larger gap for users.
