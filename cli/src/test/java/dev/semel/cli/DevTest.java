@@ -8,13 +8,18 @@ import dev.semel.client.SemelClient;
 import dev.semel.processes.JavaProcess;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.fixtures.Jars;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DevTest extends ProcessTest {
+  private static final int PEER_OFFSET = 100;
+
   @Test
   void keepsItsDataAndStopsItsNodes() throws Exception {
     String data = "--data=" + folder;
@@ -26,6 +31,7 @@ class DevTest extends ProcessTest {
             data,
             "--nodes=1",
             "--groups=4",
+            "--port=" + claimPorts(),
             "--fenced=pay=http://127.0.0.1:" + FreePorts.next());
     JavaProcess dev =
         new JavaProcess(JavaProcess.LIGHT_OPTIONS, Semel.class, arguments, folder.resolve("log"));
@@ -74,6 +80,21 @@ class DevTest extends ProcessTest {
       }
     } finally {
       dev.stop();
+    }
+  }
+
+  /**
+   * A value for {@code --port} whose two ports this process holds. Those that {@code dev} finds by
+   * itself are free for other tests while it is stopped.
+   */
+  private static int claimPorts() throws IOException {
+    Set<Integer> claimed = new HashSet<>();
+    while (true) {
+      int peer = FreePorts.next();
+      if (claimed.contains(peer - PEER_OFFSET)) {
+        return peer - PEER_OFFSET;
+      }
+      claimed.add(peer);
     }
   }
 
