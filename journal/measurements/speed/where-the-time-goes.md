@@ -168,4 +168,20 @@ One traced run of `05aba23e` on another machine, whose host withheld seven cores
 | One step makes the store's writers dear | [No part is over a quarter](what-a-checkpoint-costs.md) |
 | Joined outcomes save 7 to 13 µs | [A join costs 1.04](../../decisions/effects/joins.md), since handlers' runs had become cheap |
 
-We know of no design that reaches 0.65. The last few milliseconds of the p99 could be bought with a shorter pace, which was not tried over five minutes. [Short cores](../../bugs/load/short-cores-refuse-requests.md) are the larger gap for users.
+We know of no design that reaches 0.65. [Short cores](../../bugs/load/short-cores-refuse-requests.md) are the larger gap for users.
+
+### A shorter pace
+
+`540a699e` ran for 60 s at a time, in turn with a copy whose `HEAVY_INTERVAL_NANOS` was 5 ms for 7. The host starved the first three runs. Each run that ended had a clean audit.
+
+| Turns | Cores' seconds withheld | Refused | Median | A usual second's p99 | p99 | µs an order |
+|---|---|---|---|---|---|---|
+| 7 ms | 1,843 | Cut off at 200 s | | | | |
+| 5 ms | 947 | 28% | 258 | 1,458 | 2,037 | 294 |
+| 7 ms | 1,355 | 17% | 265 | 1,442 | 2,851 | 241 |
+| 5 ms | 96 | None | 14.7 | 35.8 | 129 | 178 |
+| 7 ms | 1 | None | 15.6 | 25.1 | 169 | 172 |
+| 5 ms | 3 | None | 13.2 | 22.4 | 75 | 180 |
+
+The one calm pair suggests 2.5 ms for 8 µs, which is too little evidence for a change. **Its p99s are far above those of the five-minute runs, and we do not know why.**
+It was another machine, and slow syncs were not kept. But this build also counts held calls in admission (`83dd2f6f`), which came after those runs, so it may be a regression. Time the two builds in turn.
