@@ -45,6 +45,8 @@
     <!-- One test JVM for every eight cores, and at least one. Many tests start a cluster. -->
     <forks>0.125C</forks>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- The modules that users compile against turn this off. -->
+    <maven.javadoc.skip>true</maven.javadoc.skip>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "external" need other programs; bin/test runs them when asked for all. -->
     <excludedGroups>external</excludedGroups>
@@ -189,6 +191,15 @@
           <version>3.4.0</version>
         </plugin>
         <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration>
+            <doclint>all,-missing</doclint>
+            <detectOfflineLinks>false</detectOfflineLinks>
+            <notimestamp>true</notimestamp>
+          </configuration>
+        </plugin>
+        <plugin>
           <artifactId>maven-deploy-plugin</artifactId>
           <version>3.2.0</version>
         </plugin>
@@ -275,6 +286,7 @@
                   <excludes>
                     <exclude>**/*-${project.version}.jar</exclude>
                     <exclude>*-${project.version}-sources.jar</exclude>
+                    <exclude>*-${project.version}-javadoc.jar</exclude>
                   </excludes>
                 </fileset>
               </filesets>
@@ -291,6 +303,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>examples/tickets/src/**/*.java</include>
+              <include>src/test/consumer/**/*.java</include>
               <include>examples/marketplace/*.java</include>
               <include>testing/checker/*.java</include>
             </includes>

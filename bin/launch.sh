@@ -100,6 +100,7 @@ launch() {
     class_path="$root/$module/target/*:$root/$module/target/lib/*"
   else
     class_path="$root/lib/*"
+    if [[ $module == testing/lab ]]; then class_path+=":$root/lib/lab/*"; fi
   fi
   find_java java
   read -ra extra <<<"${SEMEL_JAVA_OPTS:-}"

@@ -1122,10 +1122,12 @@ components:
       description: Cluster, group, destination number and sequence.
     Transact:
       type: object
-      description: The input of the built-in application outbox's command transact.
+      description: >-
+        The input of the built-in application outbox's command transact. Names have up to 64 Unicode code
+        points. It gets 413 if a transact that it schedules or sends would be over the limits of a run.
       properties:
         expectedVersion: { type: integer, format: int64 }
-        put: { type: object, additionalProperties: true, description: Records by name. }
+        put: { type: object, additionalProperties: true, description: "Records by name, each any JSON but null. Numbers are kept as written." }
         delete: { type: array, items: { type: string } }
         effects: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/TransactEffect" } }
         schedule:
@@ -1136,12 +1138,15 @@ components:
         cancel:
           type: array
           maxItems: 64
-          description: Names of effects. Each is withdrawn if it has certainly not acted, and otherwise goes on.
+          description: >-
+            Names of calls, even ones that still wait in a then or an otherwise. Each is withdrawn if it has
+            certainly not acted, and otherwise goes on. Other names are ignored, as are calls emitted below
+            feature level 6.
           items: { type: string }
-        purge: { type: boolean, description: Erases all that the key had before this command. }
+        purge: { type: boolean, description: Erases all that the key had before this command. Its version goes on counting. }
     TransactTimer:
       type: object
-      description: A transact that runs later. Give either after or at.
+      description: A transact that is checked now and runs later. If it then gets 409, it does nothing. Give either after or at.
       required: [transact]
       properties:
         after: { type: string, description: "A delay such as 250ms, 30s, 15m, 12h, 7d or PT1H30M." }
@@ -1166,7 +1171,10 @@ components:
           maxProperties: 32
           description: >-
             Only for a named call in a then or an otherwise. For each place (path.NAME, headers.NAME,
-            form.NAME or body.FIELD), the field of the answer before it that goes there.
+            form.NAME or body.FIELD), the field of the answer before it that goes there. path.NAME replaces
+            {NAME} in the path, and form.NAME is added to text as &NAME=value, both percent-encoded.
+            body.FIELD takes any JSON, and "." is the whole answer. A field must end within the answer's
+            first 64 KiB, and one call takes at most 4 KiB.
           additionalProperties: { type: string }
         body: { description: Sent as JSON. }
         text: { type: string, description: "Sent as it is, in place of body." }
@@ -1176,7 +1184,8 @@ components:
           maxLength: 255
           description: >-
             Names an action that this key emits only once. The transact gets 409 if the name is taken.
-            A call in a then or an otherwise also needs a name, and is skipped if it is taken by then.
+            A call in a then or an otherwise also needs a name, and is skipped with its followers if the
+            action is taken by then. Its outcome's text says why.
         name: { type: string, description: "Keeps its outcome, and lets it be cancelled." }
         notAfter: { type: string, format: date-time, description: It is cancelled if it is still open after this time. }
         then: { type: array, items: { $ref: "#/components/schemas/TransactEffect" } }
@@ -1311,7 +1320,7 @@ components:
         body: { description: "The service's answer, if that is JSON." }
         text: { type: string, description: "The answer, if it is not." }
         base64: { type: string, description: "The answer's exact bytes, if they are not UTF-8." }
-        truncated: { type: boolean }
+        truncated: { type: boolean, description: "The answer was cut at 64 KiB or could not be decoded, and so has no body." }
         headers: { type: object, additionalProperties: { type: string }, description: Those that its destination keeps. }
     Problem:
       type: object

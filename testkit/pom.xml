@@ -9,6 +9,10 @@
   <artifactId>semel-testkit</artifactId>
   <description>Runs an application's handlers in a plain unit test</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.semel</groupId>

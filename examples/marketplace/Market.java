@@ -3,7 +3,6 @@ package com.example.market;
 import dev.semel.api.*;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** A marketplace's order, which can be cancelled at any point until its goods have arrived. */
@@ -18,6 +17,9 @@ public final class Market implements Application {
   }
 
   record Scan(String signedBy) {}
+
+  /** A record's JSON is the same in every JVM, so a restore can recognise a call by its body. */
+  record Body(String order, Object what) {}
 
   private static final State ORDER = new State("order", "new");
   private static final Set<String> CALLS = Set.of("psp", "courier", "bus");
@@ -76,6 +78,6 @@ public final class Market implements Application {
   }
 
   private static Effect call(Records order, String destination, String path, Object what) {
-    return Effect.call(destination, path, Map.of("order", order.key(), "what", what));
+    return Effect.call(destination, path, new Body(order.key(), what));
   }
 }

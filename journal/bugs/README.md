@@ -6,10 +6,16 @@
 
 | Page | Status |
 |---|---|
+| [A broken join's handlers share one run's limits](applications/broken-join-shares-one-runs-limits.md) | open |
+| [A primary with a wrong clock and a cut link keeps a deadline waiting](applications/primary-with-a-wrong-clock-keeps-its-group.md) | open |
+| [A removed application's flows keep their outcomes](applications/removed-applications-outcomes-stay.md) | open |
 | [A waiting timer's command runs at every tick](applications/deferred-timer-runs-every-tick.md) | open |
+| [An enum whose initialiser hangs stalls a loop for 11 s](applications/hung-enum-stalls-a-loop.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
+| [Events that no route takes can fill the webhooks' port](applications/unrouted-events-fill-the-port.md) | open |
+| [Nodes that refuse their jars do not see a dropped handler](applications/refused-jars-hide-a-dropped-handler.md) | open |
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
@@ -31,6 +37,7 @@
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A jar's error showed a secret in the status and the log](applications/jars-error-quotes-a-secret.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
+| [A list kept a key whose state had expired](applications/list-keeps-an-expired-state.md) | fixed |
 | [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A machine that wakes can make a call before it has heard the time](applications/woken-machine-calls-before-it-hears.md) | fixed |
@@ -207,6 +214,7 @@
 | Page | Status |
 |---|---|
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
+| [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | accepted |
@@ -320,6 +328,7 @@
 | [After a full restart, a keyed call was sent to a new account although a lost history had made it](effects/lost-call-is-repeated-at-a-new-account.md) | fixed |
 | [After a power cut, a declined card waited for an operator](effects/decline-after-a-power-cut-needs-an-operator.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
+| [An address that closed each new connection was kept again](effects/address-that-closes-during-a-hold-is-kept.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
 | [An effect could be given up while an equal keyed call ran](effects/resolve-ignores-an-equal-call.md) | fixed |
@@ -433,10 +442,13 @@
 
 | Page | Status |
 |---|---|
+| [A disk's hiccup moves every group of a busy node](load/a-hiccup-moves-every-group.md) | open |
+| [On a slow disk, the peak is refused more than by the previous release](load/slow-disk-refuses-the-peak.md) | open |
 | [Short cores refuse requests before they are full](load/short-cores-refuse-requests.md) | open |
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
+| [A cluster collapsed just beyond its room for key maps](load/beyond-the-room-for-maps.md) | fixed |
 | [A cold cluster refuses requests while its load climbs](load/cold-start-refuses-requests.md) | fixed |
 | [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
 | [A hot group admitted orders while its calls ran seconds late](load/held-calls-were-no-debt.md) | fixed |
@@ -526,6 +538,7 @@
 |---|---|
 | [A group is down while a member that its majority needs takes a snapshot](replication/down-during-a-snapshot.md) | open |
 | [A group that rewrites its rows faster than they travel is not copied](replication/group-outruns-its-snapshot.md) | open |
+| [A node whose disk has little to spare catches up slowly](replication/cheap-disk-catches-up-slowly.md) | open |
 | [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | accepted |
 | [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | accepted |
 | [A backup that its group waited for caught up at 16 KiB a round trip](replication/awaited-backup-catches-up-slowly.md) | fixed |
@@ -553,6 +566,7 @@
 | [A snapshot's pace could keep it behind its group for ever](replication/pace-keeps-a-snapshot-behind.md) | fixed |
 | [After two restarts, a hand-over waited for the slow disk that it fled](replication/hand-over-awaits-the-slow-disk.md) | fixed |
 | [Entries of a missed epoch hid a full restart](replication/missed-epoch-hides-a-full-restart.md) | fixed |
+| [Late advice made a member take its snapshot again](replication/late-advice-takes-a-second-snapshot.md) | fixed |
 | [Nodes that were full of uncommitted entries stopped for good](replication/uncommitted-entries-fill-every-node.md) | fixed |
 | [Old copies go on by themselves beside a member that saw them stop](replication/copies-beside-a-running-member.md) | fixed |
 | [One old disk outweighed two complete copies](replication/moved-folders-let-an-old-volume-win.md) | fixed |
@@ -641,6 +655,7 @@
 | [A restored cluster sent new effects past an alarm](restore/restore-sends-past-an-alarm.md) | fixed |
 | [A restored effect repeated an action of another history](restore/restored-effect-repeats-another-history.md) | fixed |
 | [A retry's timer booked twice after a second restore](restore/retrys-timer-books-twice-after-a-second-restore.md) | fixed |
+| [A returning primary reported a false lag of the archive](restore/returning-primary-reports-a-false-lag.md) | fixed |
 | [A second detachment under an old name was invisible](restore/reused-detachment-name-passes-for-complete.md) | fixed |
 | [A second restore drew wrong conclusions from the first](restore/second-restore-misreads-the-first.md) | fixed |
 | [A second restore ignored the `detached` line that the first had lacked](restore/second-restore-ignores-the-detached-line.md) | fixed |
@@ -662,6 +677,7 @@
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
 | [A verification passed an archive that a restore refused](restore/verify-passes-a-branch-that-restore-refuses.md) | fixed |
 | [A withdrawn call could not be repeated after a restore of too early a time](restore/withdrawn-later-cannot-be-repeated-after-a-wrong-time.md) | fixed |
+| [A workflow captured twice after an incomplete restore](restore/workflow-captures-twice.md) | fixed |
 | [A young, sound history counted as incomplete](restore/young-history-counts-as-incomplete.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
@@ -669,6 +685,7 @@
 | [An alarm outlasted the restore that it asked for](restore/alarm-outlasts-the-restore-that-it-asks-for.md) | fixed |
 | [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | fixed |
 | [An archive with a known hole showed as complete](restore/known-hole-shows-as-complete.md) | fixed |
+| [An effect took another's outcome after the restore that an alarm asked for](restore/effect-takes-anothers-outcome-after-an-alarm.md) | fixed |
 | [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | fixed |
 | [An upgrade made a false fork refuse its clients](restore/upgrade-turns-a-false-fork-into-503.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
@@ -689,6 +706,7 @@
 | [One fast clock made a later restore drop commands from before its time](restore/restore-after-a-fast-clock-drops-earlier-commands.md) | fixed |
 | [One fast clock pruned the archive's whole past](restore/one-fast-clock-empties-the-retention.md) | fixed |
 | [One slow reply of an old node refused a take-over](restore/short-pause-refuses-a-take-over.md) | fixed |
+| [Overlapping prunings reported a missing object](restore/overlapping-prunings-report-a-missing-object.md) | fixed |
 | [Pruning hid an idle node's next segment](restore/pruning-hides-an-idle-nodes-next-segment.md) | fixed |
 | [Restarted nodes took the archive's lost end for a gap](restore/restarted-nodes-hide-the-archives-lost-end.md) | fixed |
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
@@ -914,6 +932,7 @@
 | [An older jar's move to another record drops the newer fields](values/moves-drop-newer-fields.md) | fixed |
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
+| [In a rare JVM, every handler that used a record failed](values/overload-chosen-by-chance.md) | fixed |
 | [Inputs lost fields in silence](values/inputs-lose-fields-in-silence.md) | fixed |
 | [Notes of carried fields filled the heap](values/carried-reads-fill-the-heap.md) | fixed |
 | [One class's rename changed an object of another](values/rename-hits-another-class.md) | fixed |

@@ -32,6 +32,7 @@
 
 | Page | Status |
 |---|---|
+| [A node is full when its work stays late](cluster/full-by-lateness.md) | in force |
 | [Healing without an operator](cluster/healing.md) | in force |
 | [Kubernetes](cluster/kubernetes.md) | in force |
 | [Named tokens, and one audit line where a request arrives](cluster/rights-and-audit.md) | in force |
@@ -52,6 +53,8 @@
 
 | Page | Status |
 |---|---|
+| [A shorter manual for builders](design/a-shorter-builders-manual.md) | in force |
+| [A shorter manual for operators](design/a-shorter-operators-manual.md) | in force |
 | [Entries that a backup does not unpack](design/blocks-in-entries.md) | in force |
 | [Fewer mechanisms](design/fewer-mechanisms.md) | in force |
 | [Five modules in place of the engine](design/modules-of-the-engine.md) | in force |

@@ -7,8 +7,10 @@
 | Page | Status |
 |---|---|
 | [A scenario that counted twice](checks/counted-twice.md) | latest |
+| [A second reading of the last changes before 2.0.0](checks/reading-the-last-changes-of-2.0.0.md) | latest |
 | [A third check from outside](checks/third-outside-check.md) | latest |
 | [Auditing a restore from outside](checks/auditing-a-restore.md) | latest |
+| [Checking 2.0.0 from outside](checks/checking-2.0.0-from-outside.md) | latest |
 | [Checking flows and restores from outside](checks/checking-flows-and-restores.md) | latest |
 | [Checking level 6 from outside](checks/checking-level-6.md) | latest |
 | [Checking restores and deploys from outside](checks/checking-restores-and-deploys.md) | latest |
@@ -27,6 +29,9 @@
 | [Restoring weakened checks, and following old leads](checks/restoring-weakened-checks.md) | latest |
 | [Sweeping new seeds of restores](checks/sweeping-restores.md) | latest |
 | [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
+| [The promises against those of `b3d71c79`](checks/promises-against-the-last-release.md) | latest |
+| [The scripts of old bugs, before 2.0.0](checks/old-scripts-before-2.0.0.md) | latest |
+| [The seeds and planted mistakes of 2.0.0](checks/seeds-and-mistakes-of-2.0.0.md) | latest |
 | [The seeds that failed at level 12](checks/seeds-of-level-12.md) | latest |
 | [Trying `once` names and `check-upgrade` from outside](checks/trying-once-names.md) | latest |
 | [Trying admission, boots and full disks from outside](checks/trying-admission-and-full-disks.md) | latest |
@@ -55,16 +60,19 @@
 | [A drain at its floor, and late follow-ons](faults/drain-at-its-floor.md) | latest |
 | [A stalled drain, on one machine](faults/stalled-drain.md) | latest |
 | [Faults at the peak, on five machines](faults/faults-on-five-machines.md) | latest |
+| [Five questions of scale](faults/five-questions-of-scale.md) | latest |
 | [Runs at full size on separate machines](faults/at-full-size.md) | latest |
 | [Where a fault's time goes on a nearly full machine](faults/faults-near-the-peak.md) | latest |
 | [Where a hand-over's and a return's time goes](faults/a-hand-overs-time.md) | latest |
 | [Where a returning node's time goes](faults/a-returning-node.md) | latest |
+| [Why calls were late with a bucket and a standby](faults/late-calls-with-a-bucket.md) | latest |
 | [Fifteen machines in three zones](faults/fifteen-machines.md) | superseded |
 
 ## Speed
 
 | Page | Status |
 |---|---|
+| [A sawtooth at the peak](speed/a-sawtooth-at-the-peak.md) | latest |
 | [Groups that went round the cluster, and five machines that do not hold the peak](speed/five-machines.md) | latest |
 | [Measuring against Aeron Cluster and PostgreSQL](speed/peers.md) | latest |
 | [Messages on a cold cluster](speed/messages-on-a-cold-cluster.md) | latest |
@@ -84,6 +92,7 @@
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
 | [Where the time goes at the peak](speed/where-the-time-goes.md) | latest |
 | [Why the peak collapsed on a disk](speed/the-collapse-on-a-disk.md) | latest |
+| [Figures from before 2.0.0](speed/figures-before-2.0.0.md) | superseded |
 | [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |
 | [From settling the peak to holding it](speed/holding-the-peak.md) | superseded |
 | [Looking for slack at the peak](speed/slack-at-peak.md) | superseded |

@@ -43,6 +43,9 @@ def of_thinness(record: Json) -> Forgeries:
         and without("faults", lambda each: each["e"] not in ("phase", "status", "start")),
         "too few restores": lambda: without("faults", lambda each: each["e"] == "released"),
         "too few upgraded": lambda: without("faults", lambda each: each["e"] == "upgraded" and each["node"] == 1),
+        "too few growths": lambda: without("faults", lambda each: each["e"] == "grown"),
+        "MZ11": lambda: (None, {"e": "grown", "t": 0, "wall": "", "groups": [[1, 2, 3, 4, 5], [1, 2, 3, 4]]}),
+        "B5 a majority": lambda: (None, {"e": "needed", "t": 0, "wall": "", "silent": [0]}),
         "a client or": lambda: (None, {"e": "harness", "t": 0, "wall": "", "said": "Traceback"}),
     }
 

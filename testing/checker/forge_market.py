@@ -34,6 +34,13 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
     def verdict(path: str) -> Any:
         return one("verdict", lambda each: each["order"] == paid()["order"] and each["path"] == path)
 
+    def series() -> Any:
+        return one("series", lambda each: each["runs"] and each["runsAtStop"] < 0)
+
+    def dropped_only() -> bool:
+        restores = [each for each in record["faults"] if each["e"] == "restore"]
+        return any(each["at"] for each in restores) and all(each["kind"] != "lossy" for each in restores)
+
     return {
         "K0": lambda: (paid(),),
         "K1 a list ends": lambda: changed(final_list(), lambda keys: keys[1:]),
@@ -49,5 +56,13 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         "K8": lambda: (verdict("/events/shipping"), verdict("/events/shipping")),  # It moves to the record's end.
         "K9": lambda: (verdict("/captures"), verdict("/captures") | {"status": 402}),
         "K10": lambda: (stock := one("stock", bool), stock | {"left": stock["left"] + 1}),
+        "K11": lambda: (None, verdict("/captures") | {"n": -1, "key": "another"}),
+        "K12": lambda: (None, {"e": "reuse"}),
+        "K13": lambda: dropped_only() and (None, verdict("/captures") | {"path": "/unlisted", "n": -1, "key": "k"}),
+        "K14 a schedule": lambda: (series(), series() | {"runs": series()["runs"][1:]}),
+        "K14 a schedule runs": lambda: (series(), series() | {"runs": series()["runs"] * 2}),
+        "K14 a schedule runs once": lambda: (series(), series() | {"runsAtStop": 0}),
+        "K14 no": lambda: (series(), series() | {"runs": [[due, 0] for due, _ in series()["runs"]]}),
+        "K15": lambda: (None, one("overstep", bool) | {"s": 200}),
         "too few lists": lambda: ([each for each in record["clients"] if each["e"] == "keys" and not each["last"]],),
     }

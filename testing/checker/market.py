@@ -5,18 +5,37 @@ import base64
 import functools
 import hmac
 import json
+import os
 import time
 from typing import Any
 
 from records import LISTED, MARKET_PORT, Json
-from session import ask, done, each_of, http, launch, log, lull, main, now, plan, recent, rng, state
+from session import ask, done, each_of, folder, http, launch, log, lull, main, now, plan, recent, rng, state
 
 SECRET = b"0123456789abcdef0123456789abcdef"
 SKUS = [f"s{number}" for number in range(60)]
-ENDS = ("paid", "cancelled", "capture-failed", "needs-staff")
+ENDS = ("paid", "cancelled", "capture-failed", "needs-staff", "new")  # A restore may drop the placing.
+CHECKOUT = f"Authorization: Bearer {open(f'{folder}/certs/checkout.token').read().strip()}\r\n" if plan["tls"] else ""
+renewals: list[str] = []
 orders: dict[str, Json] = {}
 names: list[str] = []
+Action = tuple[str, str, str]  # The order, the path, and for a payout the item
+keys: dict[str, Action] = {}
 answers: dict[str, tuple[int, int]] = {}
+done_before: dict[Action, tuple[int, int]] = {}
+first_sent: dict[tuple[str, str], float] = {}
+
+
+def action_of(path: str, body: Json) -> Action:
+    return body["order"], path, body["what"]["sku"] if path == "/payouts" else ""
+
+
+def act(action: Action, key: str) -> tuple[int, int]:
+    order, path, item = action
+    status, number = 402 if "/events/" not in path and rng.random() < 0.1 else 200, len(answers)
+    keys[key], answers[key], done_before[action] = action, (status, number), (status, number)
+    log(e="verdict", t=now(), order=order, path=path, item=item, status=status, n=number, key=key)
+    return status, number
 
 
 async def provide(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -32,8 +51,9 @@ async def provide(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) ->
                 writer.write(b"HTTP/1.1 429 X\r\ncontent-length: 0\r\n\r\n")
                 continue
             if not replayed:
-                answers[key] = 402 if "/events/" not in path and rng.random() < 0.1 else 200, len(answers)
-                log(e="verdict", t=now(), order=body["order"], path=path, status=answers[key][0], n=answers[key][1])
+                act(action_of(path, body), key)
+            elif keys[key] != action_of(path, body):
+                log(e="reuse", t=now(), key=key, first=keys[key], then=action_of(path, body))
             await asyncio.sleep(rng.choice([0] * 10 + [0.05, 0.5]))
             if faulty and rng.random() < 0.02:
                 break
@@ -48,6 +68,8 @@ async def provide(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) ->
 
 async def send(order: str, command: str) -> bool:
     """Gives whether it was answered. The courier's scan is a signed webhook."""
+    if first_sent.setdefault((order, command), now()) < state.get("retries-over", 0):
+        return True
     if command == "scan":
         body, stamp = json.dumps({"order": order, "signedBy": "Ada"}).encode(), int(time.time())
         signature = base64.b64encode(hmac.digest(SECRET, f"{order}.{stamp}.".encode() + body, "sha256")).decode()
@@ -59,8 +81,17 @@ async def send(order: str, command: str) -> bool:
         got: Json = {"s": status, "t1": now()}
     else:
         body = json.dumps(orders[order]["basket"] if command == "place" else "").encode()
-        got = await ask(order, "POST", f"/v1/apps/market/{order}/{command}", body, f"Idempotency-Key: {command}\r\n")
-    log(e="sent", order=order, command=command, s=got["s"], t1=got["t1"], last=state["phase"] == "repeat")
+        headers = f"Idempotency-Key: {command}\r\n" + CHECKOUT * (command == "place")
+        got = await ask(order, "POST", f"/v1/apps/market/{order}/{command}", body, headers)
+    log(
+        e="sent",
+        order=order,
+        command=command,
+        s=got["s"],
+        first=first_sent[order, command],
+        t1=got["t1"],
+        last=state["phase"] == "repeat",
+    )
     return got["s"] in (200, 409)
 
 
@@ -76,6 +107,42 @@ async def shop(order: str) -> None:
         while not await send(order, command) and state["phase"] == "load":
             await asyncio.sleep(0.5)
         await asyncio.sleep(rng.choice([0, 0.02, 0.1, 0.5, 2]) * rng.random())
+
+
+async def overstep(order: str) -> None:
+    """Asks for an internal command, or with the checkout's token for what that may not do."""
+    method, target = rng.choice(
+        [("POST", "/v1/apps/market/sku:s0/take")]
+        + [("POST", f"/v1/apps/market/{order}/cancel"), ("GET", f"/v1/keys/market/{order}/history")] * plan["tls"]
+    )
+    headers = f"Idempotency-Key: beyond-{order}\r\n{CHECKOUT}"
+    log(e="overstep", target=target, **await ask(None, method, target, b"1" * (method == "POST"), headers))
+
+
+async def renew(key: str) -> None:
+    """Starts a schedule, and may stop it."""
+    renewals.append(key)
+    for command, seconds in [("start", 0)] + [("stop", 120 * rng.random())] * (rng.random() < 0.3):
+        until = now() + seconds
+        while now() < until and state["phase"] == "load":
+            await asyncio.sleep(0.2)
+        while state["phase"] == "load":
+            got = await ask(key, "POST", f"/v1/apps/renewals/{key}/{command}", b"0", f"Idempotency-Key: {command}\r\n")
+            if got["s"] in (200, 409):
+                break
+            await asyncio.sleep(0.5)
+
+
+async def read_series(key: str, until: float) -> bool:
+    """Gives whether it has stopped, or has had time to run for this wall time."""
+    if (got := await ask(key, "GET", f"/v1/apps/renewals/{key}/series"))["s"] != 200:
+        return False
+    for series in got["r"]["result"]:
+        if is_last():
+            log(e="series", key=key, until=until, **series)
+        elif series["runsAtStop"] < 0:
+            return bool(max([series["beganMillis"], *(due for due, _ in series["runs"])]) // 60000 >= until // 60)
+    return True
 
 
 async def read_state(order: str) -> Any:
@@ -123,11 +190,20 @@ async def support() -> None:
 
 
 async def settle(node: int, effect: Json) -> bool:
-    """One try. If it fails, the next listing shows the effect again."""
-    status, number = answers.get(effect["idempotencyKey"], (0, 0) if effect["repeatable"] else (402, -1))
+    """One try, which looks the call up by its content. If it fails, the next listing shows the effect again."""
+    if (shown := await ask(None, "GET", f"/v1/effects/{effect['id']}", among=[node]))["s"] != 200:
+        return True
+    (effect,) = shown["r"]["effects"]
+    if effect["state"] != "unknown":
+        return True
+    action = action_of(effect["path"], json.loads(effect["bodies"]["request"]["text"]))
+    if action not in done_before and not effect["repeatable"]:
+        act(action, f"operator-{len(answers)}")
+    status, number = done_before.get(action, (0, 0))
     verb = f"resolve?outcome={'succeeded' if status == 200 else 'refused&expect=unknown'}&status={status}&"
     target = f"/v1/effects/{effect['id']}/{verb if status else 'repeat?'}repeats={effect['repeats']}"
-    await ask(None, "POST", target, json.dumps({"n": number}).encode() * bool(status), among=[node])
+    got = await ask(None, "POST", target, json.dumps({"n": number}).encode() * bool(status), among=[node])
+    log(e="settled", t=now(), order=action[0], target=target, path=action[1], why=effect["detail"], s=got["s"])
     return True
 
 
@@ -159,9 +235,16 @@ async def market() -> None:
     async def operate() -> None:
         while state["phase"] in ("load", "heal", "repeat"):
             await attend()
-            if state.get("resend"):  # Only the rules for lists judge a run that needs this.
-                done(f"resend-{state['resend']}")
             await asyncio.sleep(1)
+
+    async def resend() -> None:
+        """After a restore from an incomplete archive, the last commands come again before the release, in any order."""
+        while True:
+            if (since := state.get("resend")) and not os.path.exists(f"{folder}/done-f-resend-{since}"):
+                again = [each for each, t in first_sent.items() if t > since]
+                await each_of(rng.sample(again, len(again)), lambda each: send(*each))
+                done(f"resend-{since}")
+            await asyncio.sleep(0.1)
 
     async def repeat(order: str) -> bool:
         return all([await send(order, command) for command in orders[order]["commands"]])
@@ -171,18 +254,24 @@ async def market() -> None:
 
     await asyncio.start_server(provide, "192.0.2.100", MARKET_PORT, backlog=4096)
     running: set[asyncio.Task[Any]] = set()
+    waiting: set[asyncio.Task[Any]] = set()
     launch(running, operate())
+    _ = asyncio.create_task(resend())
     while state["phase"] in ("load", "heal"):
         await lull()
         if state["phase"] == "load" and len(running) < 400:
             launch(running, shop(f"o{len(orders)}"))
             if names and rng.random() < 0.2:
                 launch(running, support())
+                launch(running, overstep(recent(names)))
+            if len(renewals) < 150 and rng.random() < 0.2:
+                launch(waiting, renew(f"r{len(renewals)}"))
         await asyncio.sleep(rng.expovariate(plan["market"]))
+    read_renewal = functools.partial(read_series, until=time.time())
     await each_of(names, repeat)
     done("repeat")
-    await asyncio.gather(*running)
-    ending = asyncio.create_task(each_of(names, has_ended))
+    await asyncio.gather(*running, *waiting)
+    ending = asyncio.gather(each_of(names, has_ended), each_of(renewals, read_renewal))
     calm = 0
     while calm < 2 and not is_last():
         calm = calm + 1 if not await attend() and ending.done() else 0
@@ -193,6 +282,7 @@ async def market() -> None:
         await asyncio.sleep(0.1)
     for task, items in (read_state, names), (read_history, names), (read_list, LISTED), (read_stock, SKUS):
         await each_of(items, task)
+    await each_of(renewals, read_renewal)
     done("sweep")
 
 

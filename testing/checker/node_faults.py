@@ -10,6 +10,7 @@ from cluster import (
     addresses,
     booting,
     cut,
+    delay_syncs,
     disk,
     firewall,
     get,
@@ -24,6 +25,7 @@ from cluster import (
     rest,
     set_clock,
     sh,
+    silent_groups,
     spaces,
     start,
     stop,
@@ -43,6 +45,14 @@ from settings import (
 )
 
 
+def slow_down(some: list[int], seconds: float, rng: random.Random) -> None:
+    for node in some:
+        delay_syncs(node, seconds)
+    rest(rng, [3, 8, 15])
+    for node in some:
+        delay_syncs(node, 0)
+
+
 def node_fault(kind: str, node: int, rng: random.Random) -> None:
     others = [each for each in spaces if each != node]
     if kind in ("kill", "term", "power"):
@@ -59,6 +69,8 @@ def node_fault(kind: str, node: int, rng: random.Random) -> None:
         sh("fsfreeze", "-f", disk(node))
         rest(rng)
         sh("fsfreeze", "-u", disk(node))
+    elif kind == "slow":
+        slow_down([node], rng.choice([0.03, 0.15, 0.8, 3]), rng)
     elif kind in NODE_FAULTS:
         some = rng.sample([each for each in members if each != node], min(len(members) - 1, rng.randint(1, 3)))
         way = rng.choice([("output", "ip daddr"), ("input", "ip saddr")])
@@ -169,6 +181,17 @@ def several_nodes_fault(kind: str, rng: random.Random) -> None:
         rest(rng, [5, 12])
         set_clock(wrong, 0)
         rest(rng, [0, 2])
+        for node in down:
+            start(node)
+    elif kind == "slowall":
+        slow_down(some, rng.choice([0.03, 0.15, 0.5]), rng)
+    elif kind == "behind":  # A node that has missed much returns just as its groups need it for a majority.
+        stop(some[:1])
+        rest(rng, [10, 30])
+        start(some[0])
+        stop(down := some[1 : 1 + options.size // 2])
+        began, silent = now(), silent_groups(rng, [each for each in some if each not in down], 150)
+        note("needed", node=some[0], silent=silent, seconds=now() - began)
         for node in down:
             start(node)
     elif kind == "roll":

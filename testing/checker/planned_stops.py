@@ -4,8 +4,24 @@ import random
 import signal
 import time
 
-from cluster import booting, cli, get, held, lock, members, note, operating, over, rest, start, stop, tainted, upgraded
-from settings import ZONES, faults, now, options, plan, state, zone_of
+from cluster import (
+    booting,
+    cli,
+    get,
+    held,
+    lock,
+    members,
+    note,
+    operating,
+    over,
+    rest,
+    silent_groups,
+    start,
+    stop,
+    tainted,
+    upgraded,
+)
+from settings import ZONES, faults, now, options, state, zone_of
 
 
 def stop_signal(rng: random.Random) -> int:
@@ -65,15 +81,6 @@ def take_all() -> list[int]:
     return taken
 
 
-def silent_groups(rng: random.Random, left: list[int]) -> list[int]:
-    """The groups that answer through none of these nodes for 20 s."""
-    silent, began = list(range(plan["groups"])), now()
-    while silent and now() - began < 20:
-        time.sleep(0.1)
-        silent = [each for each in silent if get(rng.choice(left), f"/v1/groups/{each}/timers?limit=1") is None]
-    return silent
-
-
 def may_stop_lane(rng: random.Random) -> None:
     """Asks whether a zone, two nodes or any one node may stop, and stops them if so."""
     while not over.wait(rng.choice([1, 3, 10])) and (everyone := take_all()):
@@ -91,7 +98,7 @@ def may_stop_lane(rng: random.Random) -> None:
             left = [each for each in everyone if each not in some]
             note("begin", kind="may-stop", nodes=some)
             stop(some, stop_signal(rng))
-            note("permitted", question=question, silent=silent_groups(rng, left))
+            note("permitted", question=question, silent=silent_groups(rng, left, 20))
         held.difference_update(left)
         rest(rng, [1, 4, 12])
         for node in some:

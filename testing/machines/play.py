@@ -273,7 +273,10 @@ def take_over(me: Machine, loss: float) -> None:
 def watch_cluster(me: Machine) -> None:
     while True:
         nodes = me.statuses("nodes") or me.statuses("standby")
-        kept = [{name: node.get(name) for name in ("node", "counters", "archive", "warnings")} for node in nodes]
+        kept = [
+            {name: node.get(name) for name in ("node", "counters", "condition", "archive", "warnings")}
+            for node in nodes
+        ]
         with (me.out / "statuses").open("a") as file:
             print(json.dumps({"time": time.time(), "nodes": kept}), file=file)
         time.sleep(5)

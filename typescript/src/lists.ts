@@ -30,8 +30,11 @@ export class StateLists {
     return this.#listed.has(record);
   }
 
-  /** Says whether that took a change. */
-  update(tx: Transaction): boolean {
+  /**
+   * Says whether the note has changed. An entry never expires, so its state's record is written again, unless this run
+   * has `written` it: code that did not list it may have given it a lifetime.
+   */
+  update(tx: Transaction, written?: string): boolean {
     const before = tx.get<string>(NOTE) ?? "";
     const entries = before.match(/[^/]+\/[^/]+\//g) ?? [];
     let after = "";
@@ -39,6 +42,7 @@ export class StateLists {
       const state = tx.get<string>(name) ?? "";
       if (states.includes(state)) {
         after += entries.find((it) => it.startsWith(`${state}/`)) ?? `${state}/${stamp(+tx.roughNow())}/`;
+        if (name !== written) tx.put(name, state);
       }
     }
     if (after === before) return false;

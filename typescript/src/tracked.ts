@@ -19,7 +19,8 @@ export class TrackedRun implements Transaction {
   readonly #did: string[][] = [];
   /** Undefined if this run leaves no line. */
   #history: History | undefined;
-  #wroteListedState = false;
+  /** The last record of a listed state that this run has written or deleted. */
+  #writtenState: string | undefined;
 
   constructor(
     private readonly app: string,
@@ -35,7 +36,7 @@ export class TrackedRun implements Transaction {
 
   /** Call it once the handler has returned. */
   end(handler: string, outcome: Outcome | undefined): void {
-    if (this.#wroteListedState) this.lists.update(this.tx);
+    if (this.#writtenState !== undefined) this.lists.update(this.tx, this.#writtenState);
     this.#history?.add(this.tx, handler, outcome, this.#did);
   }
 
@@ -47,13 +48,13 @@ export class TrackedRun implements Transaction {
     if (this.lists.watches(name)) {
       if (lifetime !== undefined)
         throw new TypeError(`the record ${name} holds a listed state, so it can have no lifetime`);
-      this.#wroteListedState = true;
+      this.#writtenState = name;
     }
     this.tx.put(name, value, lifetime);
   }
 
   delete(name: string): void {
-    if (this.lists.watches(name)) this.#wroteListedState = true;
+    if (this.lists.watches(name)) this.#writtenState = name;
     this.tx.delete(name);
   }
 

@@ -76,7 +76,10 @@ export interface Joined {
   outcomes: JoinedOutcome[];
 }
 
-/** One key's named records. It is valid only until the handler returns. */
+/**
+ * One key's named records, which a worker cannot list. It is valid only until the handler returns. A record that the
+ * primary did not send costs another run, and a handler that asks for new ones in each of 64 runs gets 413.
+ */
 export interface Records {
   readonly key: string;
   /** A copy of the record, with this run's own writes. The type is not checked. */
@@ -91,7 +94,11 @@ export interface Transaction extends Records {
   /** If a webhook's event runs this command, the webhook's name, a colon and the event's ID. */
   readonly eventId: string | undefined;
   readonly cause: Cause;
-  /** Writes plain JSON data, which stays for at least the lifetime, or else until it is deleted. */
+  /**
+   * Writes plain JSON data, which stays for at least the lifetime, or else until it is deleted. It throws at what JSON
+   * would lose: a `Date`, a `Map`, an instance of a class, `NaN`, or a `number` beyond 2^53. A reply, a body or an input
+   * may hold a `Date`, or a `number` from 10^21 up.
+   */
   put(name: string, value: NonNullable<unknown>, lifetime?: Duration): void;
   delete(name: string): void;
   /**
@@ -124,7 +131,7 @@ export interface Transaction extends Records {
   check(effect: Call | Message): void;
   /**
    * For a library that stores an effect for a later run to emit. Each call gives another origin, to be stored with one
-   * effect. What follows its last slash is that effect's `once` name, unless it has its own.
+   * effect. What follows its last slash begins that effect's `once` name, unless it has its own.
    */
   newOrigin(): string;
   /**
@@ -321,7 +328,19 @@ export class Run implements Transaction {
     this.#hasEnded = true;
   }
 
-  /** What the handler has decided, as JSON. */
+  /**
+   * What the handler has decided, as JSON. docs/workers.md has the protocol, except for these fields of the libraries:
+   *
+   * - An effect with `"joins": 3` is joined with the next two, which name the same handler. With `"waitsForAll": true`
+   *   a failure does not break that join.
+   * - The run of a join's handler has `joined`, with `isWhole` and the `outcomes` that this run takes, each with its
+   *   `index`, `context` and `outcome`. The node keeps outcomes until the handler is due.
+   * - An effect with `"turn": 2` was emitted for the outcome with index 2 of a broken join.
+   * - A run has an `origin`. A library that stores effects for later runs adds `.0`, `.1` and so on to it, stores each
+   *   result with its effect, and later emits that effect with it as `origin`. What follows the last `/` is the
+   *   effect's `once` name. For the outcome with index 2 of a broken join, it first replaces all from the first `.`
+   *   with `.of2`, and counts from 0 again.
+   */
   transact(): string {
     return (
       `{"put":${objectOf(this.#writes)},"delete":${removedIn(this.#writes)},"lifetimes":${objectOf(this.#lifetimes)}` +

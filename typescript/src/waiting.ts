@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { parseJson, writeJson } from "./json.js";
 import type { Call, Message, Transaction } from "./transaction.js";
 
@@ -32,7 +33,12 @@ export function isSpent(tx: Transaction, { effect }: Stored): boolean {
 /** @internal */
 export function emit(tx: Transaction, { effect, origin }: Stored, handler: string): void {
   tx.actFor(origin);
-  const ownName = origin.slice(origin.lastIndexOf("/") + 1);
-  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName, handler });
+  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName(origin, effect), handler });
   else tx.send({ ...effect, handler });
+}
+
+/** As a generated key does, it covers the method and path, which may differ in another history's run. */
+function ownName(origin: string, { method, path = "" }: Call): string {
+  const target = method === undefined ? path : `${method} ${path}`;
+  return `${origin.slice(origin.lastIndexOf("/") + 1)}:${createHash("sha256").update(target).digest("hex").slice(0, 8)}`;
 }

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Application, Refusal, Sandbox, State, type Transaction } from "../src/index.js";
+import { emit } from "../src/waiting.js";
 
 const any = { input: () => null };
 const ORDER = new State("order", "new");
@@ -155,6 +156,20 @@ test("in every order of events, each success is kept or undone latest first", ()
   assert.deepEqual([...endings].sort(), ["signed by Ada", "undone []", "undone [some]"]);
 });
 
+test("a waiting call's own name covers its method and path, which another history's run may choose otherwise", () => {
+  const names: unknown[] = [];
+  const tx = { actFor: () => {}, call: ({ once }: { once: string }) => names.push(once) } as unknown as Transaction;
+
+  for (const path of ["/paid", "/paid", "/cancelled"]) {
+    emit(tx, { effect: { destination: "bus", path }, origin: "0/0/0/0/~run" }, "heard");
+  }
+  emit(tx, { effect: { destination: "bus", path: "/paid", method: "DELETE" }, origin: "0/0/0/0/~run" }, "heard");
+
+  assert.equal(names[0], names[1]);
+  assert.notEqual(names[0], names[3]);
+  assert.notEqual(names[0], names[2]);
+});
+
 test("a waiting call whose once name is taken is dropped from a sequence, and reported by a saga", () => {
   const app = new Application("shop");
   const events = app.sequence("events", () => {});
@@ -193,6 +208,22 @@ test("a key's note names its listed state, and a purge leaves nothing", () => {
 
   assert.deepEqual(notes, ["held/00000000z/", "held/00000000z/", "paid/000000011/", undefined, "held/000000013/"]);
   assert.deepEqual(shop.records("k"), {});
+});
+
+test("a run that lists a state which it has not written stores it again, with no lifetime", () => {
+  const PARCEL = new State("parcel", "none");
+  const app = new Application("shop").list(ORDER, "paid").list(PARCEL, "sent");
+  app.command("send", any, (tx) => PARCEL.enter(tx, "sent"));
+  const transactOf = (name: string, records: object) => {
+    const question = { app: "shop", kind: "command", name, key: "k", origin: "o", now: 1 };
+    const { put, lifetimes } = JSON.parse(app.answer(JSON.stringify({ ...question, records }))).transact;
+    return [put.order, lifetimes];
+  };
+
+  assert.deepEqual(transactOf("~relist", { order: "paid" }), ["paid", {}]);
+  assert.deepEqual(transactOf("~relist", { order: "paid", "~lists": "paid/000000001/" }), ["paid", {}]);
+  assert.deepEqual(transactOf("send", { order: "paid" }), ["paid", {}]);
+  assert.deepEqual(transactOf("~relist", { order: "done" }), [undefined, {}]);
 });
 
 test("a sandbox keeps a node's rules for once, events, internal commands and failed runs", () => {

@@ -11,4 +11,4 @@ Node 1 starts again just as the map declares it dead. By a model's reading of th
 
 **Rejected.** The node could keep the replicas that it still has, which would copy less. But a node in a crash loop would then change the map at each start, which the wait of `heal-after` is there to prevent.
 
-**Test.** `SimulationTest.aNodeThatReturnsAtOnceDoesNotSlowHealing` runs that seed.
+**Test.** `HealingScriptsTest.aNodeThatReturnsJustAsItIsGivenUpIsReplacedWithNoCooldown`, and planted mistake 42j. Healing takes 3.6 s there, and 10.2 s without the fix. The seed now passes without the fix too.

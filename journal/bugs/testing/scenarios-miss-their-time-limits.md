@@ -5,7 +5,7 @@ Status: open.
 **Found by** the lab's own claims, on 32 cores, and again by a model on 8 and on 22.
 
 **How it showed.** On 22 quiet cores, `starved-node` took 8 s against 3, `zone-loss` 4.1 s against 1, and `in-doubt` 7.2 s against 3. `rolling-restart` had waits of 483 ms against 150.
-On eight cores all four were far worse, and `rolling-restart` had refusals. Every audit was clean. [The manual](../../../docs/chaos.md#claims-that-fail) has the figures and the method.
+On eight cores all four were far worse, and `rolling-restart` had refusals. Every audit was clean. [The scenarios' page](../../../testing/chaos.md#claims-that-fail) has the figures and the method.
 On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, and `long-outage` had a p99 of 55 ms against 50. Neither was traced.
 
 **Cause.** There are several.

@@ -16,3 +16,9 @@ Only the last was built. The stored queue is already in the right order, so a ne
 A Bloom filter of keys would have bounded the memory, but a key that collides with one that waits for ever would wait for ever too. If a clock is set back and a new timer lands among those passed over, the queue starts again from its first row.
 
 **Cost.** A timer that fires at once pays two comparisons. No format changes. If the waiting keys take more than the group's part of a tight memory budget, no further timer is tried until some have fired. While a timer waits, a new primary reads the queue from that timer on.
+
+## Details at 2.0.0
+
+- A timer's command would get 429 if its worker is down, if it emits an effect with an outcome handler while a declared destination is over its quota, if the group has no room for what it writes, sends or cancels, or if it asks for the time while the clocks disagree. Its key's later timers wait behind it, through fail-overs too.
+- A stuck timer holds up no other key, unless so many keys wait that their 64 bytes each make the primary's memory tight. It is retried within 10 s, or more slowly if a group has over about 800.
+- The primary logs up to 20 timers' refusals a minute in each group.

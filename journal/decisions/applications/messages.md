@@ -104,3 +104,10 @@ Those runs have power cuts, bad links, a failing archive and restores, but no ba
 
 `bin/larkfield messages` and then `bench`, at 20,000 orders a second on 16 cores after 55 s of warm-up, took 418 and 339 µs an order, or 1.23 times. Of 497,000 round trips the median took 30 ms and the p99 200, while commands had a p99 of 122, against 42 with no messages.
 The machine's other cores were overloaded, and more so in the first run. So the 60 ms are not shown again.
+
+## Details at 2.0.0
+
+- At 1,048,576 open messages in a group, a message or a timer whose command would send another is stuck. Each hop has 4,096 places even then, so a finite tree of messages drains by itself. Outcome handlers are never held to the quotas.
+- On a full disk, a message or a timer still runs if its command leaves fewer bytes than it took itself.
+- Failed messages are tried again every second, with about 50 failing attempts a second in a group.
+- With an archive, a message and its answer each wait until their entry is archived, as calls do.

@@ -67,3 +67,14 @@ The simulator's operator changes, renames and rolls back settings. Nodes restart
 | `50g`: an upgrade logs one node's settings | 98 |
 
 Five real nodes were rolled from b3d71c79 under a light load, with a jar that names `withIdempotencyKey` and a leftover name. With four nodes refusing the jar, the fifth led all 8 groups, and none of 4,968 commands got an error status. The mended jar was deployed in the middle of the roll. A blank disk then joined, one node's other fee kept the settings from being logged until it was put right, and a rename was deployed and rolled back. Of 15,000 commands none was lost or doubled. The archive of b3d71c79 restored with its refused jar and a later cluster file, answered 429, and took a deployment.
+
+## As built in 2.0.0
+
+Below [feature level](../../../docs/formats.md#feature-levels) 12, a deployment has no settings, and each node takes its cluster file's:
+
+| After | The settings are logged | A name that the jars do not read |
+|---|---|---|
+| An upgrade | Once every node is upgraded and runs with the same ones. If they differ, or one looks like a secret, `semel status` says so; deploy with `--settings`. | Is left out, with a warning. If the file also lacks a name that the node had, it keeps the node from loading the jars. |
+| A restore of an archive from before that | Once every node runs with the same ones | Keeps the node from loading the jars, until you correct the file or deploy |
+
+Until every group has reached level 12, a deployment refuses `--settings`, and checks each node's cluster file instead.

@@ -80,3 +80,11 @@ With every change, a reader that began after about 840,000 orders was current in
 **A false alarm.** One run ended with one order of 2.1 million not final in the feed. The lab had stopped the nodes before its reader's last page. With the same seed, that line came 0.7 s after the audit had ended, and no record had gone back.
 
 **A list between two decisions.** Seed 136718834479 listed a key's records between two commands of one entry. That answer was linearizable, but it was the state at no op, and the checker knows only those. A list now seals the open entry, so the checker stays as strict as it was.
+
+## Details at 2.0.0
+
+- A page is usually under 1 MiB, and up to about 5 MiB for a reader that is far behind. Its last line names the primary's `node`, which is the quickest to ask.
+- While a feed is in use, each member keeps the latest 160 MiB of its log with a heap of 4 GB, in equal shares for its groups. A restarted node has only what was logged since. A followed feed keeps idle groups awake.
+- A copy uses up to about three cores across the cluster. While a group's commits are over 10 ms late, it gets one page in 4 s. Changes are never held back.
+- `semel export` pauses for 250 ms when it is current, and exits with 1 if six copies in a row end with 410.
+- The outbox keeps a key's version under `v`, and notes on open effects under `f` and `c`.

@@ -39,3 +39,9 @@ Single runs of 4 s: three nodes with eight groups and a load in Python on 16 qui
 ## Checks
 
 Seeds 5 and 3 catch mistakes 97a and 97b. The lab's flows passed short runs of `random` and `restore` with the real webhook. That restore failed the other workload's audit, by [an older bug](../../bugs/effects/retired-destination-never-reported.md).
+
+## Details at 2.0.0
+
+- A node ignores an event only if most nodes have just said that they have no route for it, and none is known to have one. A silent node's last word stands until it returns, or is dead or removed. A node of level 11 cannot say.
+- The port has one thread of its own, and an eighth of the memory and connections of the clients' port. At most 128 verified events of one webhook are under way at a node, and the rest get 429. So a flood can take one core and delay other events, which their providers send again.
+- An event may be nested 100 deep. The log gives the reason for each kind of failure once a minute.

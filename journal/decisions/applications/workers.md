@@ -57,3 +57,7 @@ By `testing/primary-cost/run` on a busy machine, a jar's order took 1.003 times 
 
 The simulator runs its usual application in a `FakeWorker`, under all its checkers. Seed 6 catches planted mistake 96a, no check of what was read, as a lost command, and 96b, a turn that is not passed on, as a stall.
 Sixty more seeds of that, and 24 of messages through restores, were clean.
+
+## Details at 2.0.0
+
+A command gets 429 if 1,024 wait for its key, or 4,096 in its group. A query takes a turn on its key only if commands keep changing what it reads. A timer's `after` counts from when the primary takes the answer, which is a little later than the run's `now`. The runs of a request that timed out are repeated singly, and [paced](pacing-slow-runs.md). `semel_events_total` counts `worker_run` and `worker_unavailable`.

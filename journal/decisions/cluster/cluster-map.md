@@ -53,3 +53,9 @@ now shown only while its primary hears a majority.
 
 That of 1,300 nodes with long names and 1,024 groups is 359 KB, and got 413. Sending only changes would not have helped the first map, or a node that has none. In gzip it is 39 KB, and one of 5,120 nodes,
 the most that can hold a replica, fits too. Smaller maps stay plain, so earlier releases read them. Three processes took such a map of 1,300 nodes, changed it, and restarted with it.
+
+## As built in 2.0.0
+
+The cluster takes a new `http` address by itself, once the node serves there and no longer answers at the old one. So step 3 is needed only if `peer` alone has changed, if the other nodes run without the new `peer` in their files, or if nodes have swapped addresses.
+
+A peer accepts a node only at the map's address, or at the one in the peer's own cluster file while nothing is connected from the map's. So a copy that is started elsewhere disturbs nothing. If two processes claim one address, only the one that answers calls to it is accepted.

@@ -99,3 +99,17 @@ The second run at peak was on slower machines, where the seconds before SIGTERM 
 
 Pacing has a price: the move takes 52 to 61 s, where it took 43 on the earlier machines. Single seconds of it still have long waits.
 And a node with only one full loop still looks able to take more, which [may have cost ten machines waits of seconds](../../measurements/speed/separate-machines.md#rates).
+
+## As built in 2.0.0
+
+A hand-over waits for calls in flight that are at most once, or whose key the provider ignores, and starts no other such call. A node that is stopping or unwell waits up to 3 s, and a slower call may become unknown, as after a crash. A drain, a move of replicas or of load cuts no call short: it tries again later, and waits twice as long.
+
+Primaries move by themselves to even out the load, except for a group that is most of its node's load. A node that has lately been behind with its work gets none, so trouble that all nodes share moves nothing. A node gives up all its groups, within seconds, if it:
+
+- is stopping or drained
+- has a disk that is nearly full, hangs, or takes over 100 ms to sync while its peers' are much quicker
+- has much slower or lossier links than its peers, or cannot get entries through to them, as with a wrong MTU
+- is starved of CPU
+- cannot reach a destination that another node can
+
+Its log gives the reason for each hand-over. It then *rests*, and gets no groups back for 15 s. That doubles with each relapse, up to 4 minutes, or up to an hour if its entries did not get through.

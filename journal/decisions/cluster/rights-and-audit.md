@@ -37,3 +37,16 @@ The node token derives from the operator's, so both can keep a line out. Closing
 ## One jar of several
 
 `--only` first matched jars by file name. Versions are in those names, and two teams may both build `app.jar`, so it matches by the `Application` classes that a jar lists.
+
+## As built in 2.0.0
+
+A node that forwards a request sends the caller's token, and the primary checks it again.
+
+| Request | Its lines |
+|---|---|
+| One that fails | `applied` is `no` or `maybe`. |
+| A deployment | `what` names the jars. No line has a request's body. |
+| A `semel` command that concerns all groups | One for each group |
+| An export | One for each group's first page, and one a minute on each node for later pages |
+| A command or query | Only by `operator.token`, or by a token with a right beyond `run`, `query` and `monitor` |
+| Any, in a cluster without tokens | `who` is `anyone`. Commands and queries have none. |

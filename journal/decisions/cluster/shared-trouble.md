@@ -18,6 +18,8 @@ A cold start at half size shows the same: 14 hand-overs in 32 s, and one node go
 
 Heartbeats keep their format: a node that is behind says that it is not `stable`.
 
+The first change left a node with few cores without relief, so [lasting lateness now counts as 100%](full-by-lateness.md).
+
 ## Not built
 
 | | Why |

@@ -40,3 +40,7 @@ One run of three nodes, a load and a service in Python on 16 quiet cores, with 1
 Between the last two, calls with a method, a header, a signature and a token that lived 4 s gave 17,000 at 225 µs, and none failed. The price for a plain call was not measured by itself.
 
 **Tests.** `CallShapesTest`, `ShapedCallsTest` and `OutboxApplicationTest`. Seed 6 catches mistake 26s. The simulator has no HTTP, so it covers neither signatures nor tokens.
+
+## Details at 2.0.0
+
+A refused OAuth token is renewed at most every 30 s if that keeps happening. At-most-once calls, and those whose key the provider ignores, wait while the new one is fetched. If a refusal has left one of them unknown, they wait from then on, and a token that has had a success is renewed at once. An issuer's `Retry-After` is obeyed for up to an hour.

@@ -60,3 +60,9 @@ action lies in the restored store, and is undone with it. `RestoreNoticed` now a
 
 One seed in about 2,300 failed with "no call starts after its cancellation". The primary had started the call before the cancelling command ran. But `GroupCalls` may lend a fenced call to a helper loop,
 and `TrueWithdrawals` dated it by when that loop sent it. Such an effect counts as in flight, so it is not withdrawn. The checker [now dates the call by its lending](../../bugs/testing/lent-call-is-dated-too-late.md).
+
+## Details at 2.0.0
+
+- A cancelled call that waits for the attempt of an operator's `repeat` is not sent, and is unknown again.
+- One whose refusal is not believed after a restart of all nodes is not sent again. The release makes that refusal its outcome.
+- A fenced call that was open at a fail-over is retried, and not withdrawn, if its receiver makes reservations and has seen this call or a later one.

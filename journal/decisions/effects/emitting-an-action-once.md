@@ -45,3 +45,7 @@ After an incomplete restore these calls are held like any others, and `stable-na
 Fourteen guards were removed at once, and the tests of twelve failed. Two passed at first: their calls had outcome handlers, whose wait holds back all expiry. They now use calls with none.
 
 Three real nodes were rolled from b3d71c79 while 559 calls with chosen keys were accepted, two to a key. No node halted and nothing acted twice. 135 effects became unknown, among them a stored follower's and a timer's, and all others succeeded.
+
+## Details at 2.0.0
+
+If a run fails after it has met a taken name, or a webhook's event is refused after that, the name stays taken for good, so that no late retry emits it.

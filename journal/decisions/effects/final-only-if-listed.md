@@ -72,3 +72,10 @@ Judging one success, as the best of eight loops of 100,000 on a busy machine. Th
 | `paypal`, 101 bytes | 3.3 µs, 6,696 bytes | 1.1 µs, 3,696 bytes |
 
 The lists are three times as long, but a payment's success is among the first rules, pointers are compiled once, and an operation is compared by segments and not by a pattern.
+
+## Details at 2.0.0
+
+- After a 500, a read is retried and a change is unknown. Making a session, an unpaid order or a customer is refused, although an object may exist with an ID that nobody has.
+- A preset's pending payment, a 402 with JSON, and a refusal that matches a header or field rule never open the breaker.
+- A destination's rules add to a payment preset. With `http-status`, a `done` or `refused` rule replaces the default for its statuses. That provider also takes an empty 402 as refused, but not a 400 that holds only `message`, `requestId` or `request_id`, as gateways' errors do.
+- `is` compares text, except that a number with a fraction or an exponent is compared by value, and a header without regard to case. It matches no object or list. A header of whose values only some match is in doubt, and so is a body that is not whole JSON under a status that has a field rule. A service that really answers with a page needs `{ status = 200, header = "content-type" }`.

@@ -90,3 +90,9 @@ A simulated node of level 11 runs the new code. As a primary it waited for clock
 ## Tests
 
 `TimedRoundsTest`, `HeldRequestTest`, `WrongClockTest` and `PausedPrimaryScriptsTest`. The simulator checks every seed with `ExactlyOnce` and `StartsInTime`. Planted mistakes 92a to 92g.
+
+## As built in 2.0.0
+
+A heartbeat that shows a later time than its sender's echo allows makes the latest end of the time unknown. Calls and commands that need the time then wait for one round.
+
+A backup of a release below level 12 echoes no clock. Its echo counts once one of its heartbeats has arrived since the round began, with the clock in that heartbeat.

@@ -94,3 +94,13 @@ At peak, slow calls are [limited by checkpoints](../../measurements/speed/slow-c
 
 By `testing/primary-cost`, an order takes 1.005 of the time that it did, and 34,987 bytes in place of 35,092. One reading of the clock for each batch of answers, with two cache misses fewer for each call,
 gave 0.954 and 0.975 beside controls of 1.000 and 0.958. That is noise, so it was not kept.
+
+## As built in 2.0.0
+
+While a service is well, new effects go at once, up to `concurrency`. Retries and the backlog go through a *window* of calls in flight, which widens with answers and narrows with failures or rising latency. While many new effects fail, they get three quarters of that window. Groups and keys take turns.
+
+Failed effects take turns too. While only they wait, each is tried at least once a minute, up to 500 a second for each node, even if that exceeds an undeclared rate limit. That does not apply while the service gives no reply, or only statuses of 502 and above.
+
+Semel honours `Retry-After`, as seconds or as a date, for up to an hour and across fail-overs. It delays only the effect that got it. On a fenced receiver's control call it also delays the effects that need that call, until `semel effects retry` or `semel destinations resume` ends the wait.
+
+An open breaker sends two trials a second, but only one every 2 to 45 s of the calls that are sent at most once. Retries use at most half of `concurrency`, and an eighth is kept for new effects. So behind calls that hang, a new effect waits up to `timeout` divided by an eighth of `concurrency`.

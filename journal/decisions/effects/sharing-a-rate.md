@@ -38,3 +38,9 @@ The simulator found that. A node now renews quickly once more after its last cal
 A primary that hears no majority now claims nothing.
 
 A reservation's second call was not counted before, so such a receiver could get twice its limit. It is counted now.
+
+## As built in 2.0.0
+
+- A node that becomes busy has its share within 0.7 s, or 2 s if the node that held it has died.
+- If the dividing group is out of reach for 4 s, each node goes on with a share for the groups that it leads.
+- A group's effects go in order until one has waited for a second, or 128 wait. Keys then take turns.

@@ -51,3 +51,7 @@ A key that crowds its group's queue gets a second line, which is refused first. 
 | Third parties' HTTP and TLS, and frames for peers | 10% |
 
 So moving HTTP, TLS and compression away would give at most 11,000, and it was not built. A third party's call also checks its deadline against the primary's state as it leaves. 30,000 leave 33 µs an order, which needs handlers of different keys to run in parallel.
+
+## As built in 2.0.0
+
+A node that is short of CPU first lets calls and outcomes fall behind by about half a second, and then queues requests. It answers 429 only once that queue holds 3 s of work and still grows, so a burst that it can work off refuses nothing. It waits for only 0.7 s of work if the load has more than doubled, or the queue has stood for 8 s. The busiest groups and keys are refused first. Admitted requests wait tens of milliseconds, or hundreds on a starved machine.

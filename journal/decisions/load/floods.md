@@ -40,3 +40,20 @@ Five cold nodes with 1 GB heaps and two loops each, on 18 cores. One node is flo
 | 9,000 slow bodies; 10,100 idle connections | | | 20 of 20 each | 3 ms, 32 ms |
 
 With the nodes on cores that other work had overloaded tenfold, every check was still answered, but some took up to 4.7 s.
+
+## Details at 2.0.0
+
+One connection can use at most half of the memory for requests and answers. A quarter is kept for requests of up to 4 KiB that do not wait for their effects. `GET /healthz` is exempt on a connection with no other request open.
+
+| Case | The client gets |
+|---|---|
+| A request, or a query's answer of over 4 KiB, does not fit | 429 |
+| A command's answer of over 4 KiB does not fit | 503 with `"applied":"maybe"` |
+| Memory is short, and a request has been arriving for 2 to 3 s | 429 |
+| Memory is short, and a head of over 4 KiB is unfinished | A reset of its connection, unless that has a request in hand |
+| Memory is short, and an answer has been unread for 2 to 3 s, or the client does not read its refusals | A reset of its stream or connection |
+| A connection resets over 4,096 streams in a second | `GOAWAY`. Its open requests are still answered. |
+| An HTTP/2 head is over 72 KiB, with 32 bytes added for each field | The end of its connection |
+| There are too many connections | An idle one gets 429 or `GOAWAY`. If none is idle, the newcomer gets 429. |
+
+After a refusal that ends an HTTP/1.1 connection, or once a client has closed its sending half, the client has 5 s to get its answers.

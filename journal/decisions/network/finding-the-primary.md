@@ -43,3 +43,7 @@ All on a machine that other work kept overloaded.
 - On real nodes, `bench --rate 500 --fault kill` gave a longest wait of 253 ms. `--fault pause` gave 1,036, 1,016 and 3,342 ms,
   the last two in runs whose *median* waits were 50 and 779 ms. That misses the 1 s target, and needs repeating on a quiet machine.
 - One client thread sent 200,000 commands a second to a stub server at 3.3 to 4.2 µs of CPU each.
+
+## Details at 2.0.0
+
+A forwarding node looks for a primary for 0.7 s, which outlasts a usual fail-over, and then answers 503. It waits for up to 3 s for a primary that is silent but still sends heartbeats, as during a slow handler, if it also hears a majority of the group.

@@ -66,3 +66,10 @@ The pool had 256 connections for each loop and URL, and 64 groups' hanging calls
 | A call that has waited 250 ms gets a connection beyond the 256. | Chosen. All clients together may use a quarter of the process's descriptors so. |
 
 These options were weighed, not measured. `PoolTest` has 700 calls hang over each protocol, and a new one is answered.
+
+## Details at 2.0.0
+
+- A connection that is not accepted within 3 s has carried nothing. When `timeout` ends, what has not been delivered is dropped; on Linux that holds even if the node is paused or dead.
+- A third party's call never uses a connection that has been silent for 1 s, or for half of a shorter idle timeout, since the server might be closing it.
+- While a host name does not resolve, its last addresses are used for up to a day. The next address is tried after 2 to 3 s of failed connections, silence or gateway errors.
+- After a freeze, each event loop can send one write late: one at-most-once call, or up to 64 keyed ones.

@@ -48,3 +48,9 @@ What stays unnoticed is a reservation that no reply had yet counted. The sender 
 Random backups seldom lose only an effect below *highest*, so a fault now takes the backup just before a late call. The first version of the new rule failed a
 correct run, seed 2766: the reservation was in the backup, and only the service's own record of its action was lost. The rule then asked for a call that
 arrived after the backup, and missed 26c in 5,000 seeds, because the call that sets off the backup has arrived just before it. It now asks for a reservation that the backup lacks.
+
+## As built in 2.0.0
+
+The sender asks for `reservations` with every renewal of its lease, and within a quarter of a second of an `in-progress` answer. It logs every count that has risen, so that later primaries know it too. `closed` with `acceptedAbove` shows lost effects that *highest* hides, because calls arrive out of order. The sender lists sequences that may be untaken in calls of their own, until one has succeeded.
+
+No renewal covers a call whose lease is on another clock: the store may have been restored since, and the sender checks that for each destination before it grants a new lease. A repeated dry run flips a bit of the cluster's name so that no remembered lease covers it. A call that gets `lease-expired` is sent again even if it is cancelled, since a proxy may hold a copy.

@@ -57,3 +57,9 @@ With the tables from 1.0.0's manual, no Stripe or Twilio error then reached the 
 
 404 stays a doubt, since a missing route is the commonest answer of a gateway. `replies.done = [409]` is read as `duplicate`,
 which is what the old DoorDash example meant by it.
+
+## As built in 2.0.0
+
+Three kinds of copy cannot tell that they are one, which is why the manual says to mark copies too: one that release 1.0.0 last ran on; one taken under a second before the node stopped and then written over the same files; and one whose `stamp` gets its old inode number on a file system with no birth times. A folder that is renamed, remounted, or given another owner or mode is no copy.
+
+Before it votes, a node checks its whole log, its store's open files, and up to 256 MiB of the rest. Other damage gives no wrong answer, because every read is checksummed and a vote rests on the log alone.

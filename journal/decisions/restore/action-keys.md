@@ -127,3 +127,13 @@ descends from it, and it passes up to four hashes down in its effects' rows. The
 and starts from what was passed down. Both ways give the same keys. Against the row alone, that took store reads from 4.4 to 3.4 and logged bytes from 791 to 771, at a ratio of 1.000 in the primary's time.
 
 **Tests.** `ActionKeysTest`. In the simulator `TrueOutcomes` and `ExactlyOnce`, with mistake 25c.
+
+## Details at 2.0.0
+
+- A message counts as a call to its target's key and command, and a timer as a call to its own command. Each begins a new chain from the key that it gets.
+- A command that runs again after `idempotency-retention` gets new keys. To ensure that, its idempotency record stays on disk for a whole period.
+- With the defaults, a lost command's retry falls in another period in about one restore in 85, for each hour that is lost. A `once` name's key has no period.
+- A timer that was scheduled below level 7, or in the period in which a restored group reached it, has keys that cover its name. If it is scheduled anew after a restore, its calls are held.
+- An effect from below level 5 keeps its old key: its ID and, after release 1.0.0, 16 more hexadecimal digits.
+- `user-agent` and `accept` with its variants are no part of an address. A header is a credential if its value has a `${...}` reference, or its name contains `auth`, `cookie`, `key`, `passw`, `secret`, `signature` or `token`. An effect from older data with no address is bound to the one in force when an upgraded node first loads it.
+- If `key-lifetime` changes, effects in doubt keep the shorter one. If `timeout` is lowered, they cannot be resolved until the old one has passed.

@@ -38,3 +38,15 @@ Refusing while any member is silent would block decisions whenever a backup is d
 leaves the group, and its call then gets one more `timeout`. A closed connection is not taken for its death, since a proxy or a firewall can close one too. The price is that a killed primary must be started or removed before its unknown effects can be decided.
 
 **Tests.** `HoldsTest`, `FullRestartTest`, `SilentPrimaryTest`. In the simulator `RestartHolds` and `OperatorInformed`, with mistakes 24d and 26k.
+
+## As built in 2.0.0
+
+After every member has restarted:
+
+**It holds effects that could be repeats.** Those are the unsent at-most-once effects of earlier commands, and keyed ones if four fifths of `key-lifetime` have passed since the nodes stopped, if their [address or account](../../../docs/idempotency-keys.md#where-a-key-is-valid) has changed since then, or if their [operation takes no key](../../../docs/destinations.md#providers). That includes their follow-ons, the effects of those commands' messages, and those of timers that may have been due before the restart. Withdrawals wait too. All other effects go on. A keyed one that is refused waits too, since a lost call could be the reason. Only a replay is final at once, and a refusal that a preset knows with the status 402 or 2xx, such as a declined card. Any other refusal is logged, and the release makes it the outcome with no further call.
+
+An operator's decisions:
+
+Without `--expect`, `resolve --succeeded` applies only to an unknown effect. `resolve --refused` then applies only to one whose every attempt was turned away, as with a 429 or a 403. It does need `--expect` after a restart of all nodes, when a lost history may have made the call. It also does if the effect got a 403 after it was shown as not having acted, or if it may have acted and has since been through a fail-over or waited on disk.
+
+The wait of `timeout` follows a broken connection, a timeout or a doubtful reply. Of the 4xx replies, only 408, 409 and 499 count.

@@ -50,3 +50,13 @@ call for each object of megabytes, at 36 MB/s. Once the archive encrypted in sma
 
 An open Java client reached only 40 of 60 keys after a restore. It fetched the routing only when a node showed a higher version, which `recover` had arranged by a
 jump, and a restored cluster starts at version 1. Refusals now name their cluster too. Fetching on any different version was rejected, since two clusters can both be at version 1.
+
+## As built in 2.0.0
+
+The command lists these ends of logs:
+
+| End of a log | Meaning |
+|---|---|
+| Held | It may have been acknowledged, but no folder shows that it committed. It is kept, and its effects wait for an operator. |
+| Dropped: not in the chosen log | A later view replaced it. Unless a commit was lost, it was never acknowledged and caused nothing. |
+| Dropped: another history | You chose another with `--keep`. Its commands are lost and its effects have happened, so keep those folders as a record. |

@@ -16,3 +16,9 @@ A loss is noted with the ops that it may touch. A group whose latest checkpoint 
 **Limits.** From a loss until the next checkpoints, a restore fails and names the object. A round of the audit takes seconds on a small cluster, and by estimate minutes at the peak. Objects that only a restore to an earlier time needs cannot be made again, and only `semel backup verify` looks for them.
 
 **Cost.** About one more request a second from each node, and one more worker thread.
+
+## As built in 2.0.0
+
+Nodes check after each write, and every 2 s, that the archive still has its newest objects. If those were lost, it counts as incomplete until they have uploaded again. Each group also logs how far it is archived, within about a second, so it notices a loss from while its nodes were stopped. They also list the older objects that a restore to the latest time needs, one folder a second, ask for those that a listing lacks, and replace lost ones with new checkpoints. A lost segment leaves a gap. So does a damaged one at the end of a stream, which the next node to start deletes.
+
+The archive holds the log of the whole retention and up to an eighth more. It also holds *checkpoints*, which are incremental copies of each group's state, taken after 128 MiB of log, half an hour or an eighth of the retention. Expired objects are deleted every 10 minutes, by a majority's clocks, but never those that a restore to the latest time needs. A restored cluster's predecessor is deleted, with its jars, one retention after the first checkpoints that no longer borrow its files.

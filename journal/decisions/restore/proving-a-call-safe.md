@@ -38,3 +38,13 @@ The ledger gives the new history what the outside world knows: answers, attempts
 - The findings also list the follow-ons of kept commands. One that was cancelled as it was emitted is listed as withdrawn later, even if the cancellation is kept.
 - Every node must build the same first state, so a plan records its release's feature level, and another release refuses to go on with it.
 - A restore to the end of a complete archive needs no more of an operator than before, apart from `semel timers resume` where there were no timers. Commands and calls pay nothing.
+
+## As built in 2.0.0
+
+With `stable-names`:
+
+Calls still become unknown if the ledger has a different call with their key, if their chain has had several outcome handlers waiting at once, or if their command may first have run in another [period](../../../docs/idempotency-keys.md#generated-keys). Releases below feature level 8 did not log the length of those periods. So after an incomplete restore of their archives, generated keys are held for every command that arrives before the release, whatever you declare.
+
+In a restore to an earlier time:
+
+If the ledger has [a gap](../../../docs/backup.md#when-the-archive-fails), the command demands `--incomplete`, and reads on from the next checkpoint. A call that began and ended inside the gap is listed as `in-a-gap`, with only its ID and destination. So is one that was open at the restored time and ended there, with its path and body: it may have been cancelled. An ID that ends in `-0` stands for any call to that destination which an operator of a later history repeated inside a gap.

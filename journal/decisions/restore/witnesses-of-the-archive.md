@@ -26,3 +26,16 @@ A node that has noted a loss uses the lost numbers again, so a peer's check by n
 Older objects, and the hole that a node leaves if it dies between a write and its check, are [audited separately](mending-the-archive.md).
 
 **Tests.** `BackupTest.objectsThatVanishWhileNoRequestFailsAreUploadedAgain`, two in `RestoreCommandTest`, and the simulator's `RestoreRun`, which puts the storage back under load.
+
+## As built in 2.0.0
+
+| The archive | How the restore finds out |
+|---|---|
+| Was [imported from data folders](../../../docs/disks.md#going-on-from-data-folders), or has `effects-wait = false` | The archive says so. |
+| Was last written just after a fail-over, by a primary that no longer had the entries after its end | The archive says so, until that group's next checkpoint arrives. |
+| Is a copy | Its `url`, its `endpoint`, or the change time of its object `semel-archive` differs. If it was only moved or given another owner, add `--moved`. |
+| Was detached | The archive, the cluster file's `detached` line, or a running old node says so. |
+| Was left after [a fork](../../../docs/backup.md#forks), or was taken for a copy by running nodes | The archive says so. |
+| Has lost its newest objects, or was put back from a snapshot | A node saw the loss or still runs, a group has heard a message that the archive lacks, or a fenced receiver shows it at `release`. Otherwise you must add `--incomplete`, which later restores remember. |
+
+If an earlier restore took the archive for complete, new evidence counts against that restore too. So does `--incomplete`, until the history before that restore has expired. All that was emitted since then may repeat a lost run: its open effects become unknown, and its timers need you for as long again as has passed since.

@@ -51,3 +51,10 @@ Erasing from a large store under load was not measured.
 
 `ErasureTest` searches every file of three nodes and of the decrypted archive, unpacking whatever looks like zstd at any offset. It first finds each kind of secret, and afterwards still finds a neighbour's.
 Seed 10 catches the planted mistakes 96c to 96e: timers that stay, rows that are not hidden, and live values that are erased.
+
+## Details at 2.0.0
+
+- A group tracks each purge until it has looked through all of its open calls and messages, and every member is at level 8. If the key has any, that also waits until the disks have room for commands. Refused messages lose their inputs even on a full disk.
+- Removal from the store begins within about 5 s, and the feed can show the records until then.
+- An unnamed fenced call that has waited on disk, or through a change of primary, may be sent in spite of a purge.
+- A node erases all of a group's purged keys together. It copies each file of up to 15 MiB that holds one of their values, compacts the permanent rows, and later uploads the new files.

@@ -90,3 +90,16 @@ Read in `options.h`, `advanced_options.h` and the Java binding's comments, from 
 | `allow_fallocate` off | Right for btrfs too, where preallocated space is never freed. |
 | `avoid_unnecessary_blocking_io`, `compaction_readahead_size`, the limits of the info log | As assumed |
 | `HyperClockCache` with no estimate of an entry's size | The binding still calls it experimental. It is slow if most of a shard is pinned, and level 0's filters and indexes are. That could matter with thousands of files in level 0, and was not tried. |
+
+## As built in 2.0.0
+
+| Free space | What happens |
+|---|---|
+| Less than all of that | Commands get 429, unless most other nodes have room and take the groups over. A third party gets only as many calls at a time as memory and the space above 256 MiB could hold answers of 64 KiB for. While calls that cannot be repeated are in flight, only memory counts. Queries, retries, outcomes and expiry go on. So does a command that emits nothing, and either purges its key, or deletes a record or a timer and frees more than it writes. So does a timer or a message whose command leaves fewer bytes than it took itself. |
+| Under 256 MiB | The node copies and compacts nothing, and takes entries only for groups that cannot commit without it. A jar that would leave less is refused, unless it takes under a sixteenth of the free space. |
+| Under 32 MiB plus 512 bytes for each such effect | Outcomes wait. Open effects' records are written again, so that all others can expire. |
+| Under 32 MiB | That stops too, deletions get 429, and the cluster map cannot change. Queries and retries go on. |
+| Under 16 MiB | It takes only entries that start a view or expire records. |
+| None | A write fails, and the node halts with exit code 70. |
+
+So a backlog drains on a full disk if its outcomes write under 512 bytes each. Larger outcomes drain in steps as their writes expire, provided that their keys' records take under 512 bytes for each effect. Otherwise they wait until you make room.

@@ -62,6 +62,8 @@ A node then leads 22 of 64 groups. `LargeStoreBench` gave two groups their share
 | A default heap of 4.5 GB, and two thirds of any heap beyond 4 GB for maps | Built first. Maps got 1,029 MB, but [larger heaps lost limits that programs count on](../../bugs/load/key-maps-took-a-handlers-memory.md). |
 | **The same heap, and a third** | Chosen. That is what the other parts leave. Maps get 850 MB, so the week takes 85% of it. A node takes 0.5 GB more. A machine with under 9 GB gets less, and is warned. |
 
+That arithmetic took groups to be equal. With Larkfield's uneven keys [the week takes about 98%](../../bugs/load/beyond-the-room-for-maps.md), and the second cliff has become a slope.
+
 A billion orders on five nodes now need about 13 GB with two down, where they needed 26.
 
 The status warns at 90% of the room, by the largest groups that a node may have to lead. It names the heap that leaves room for half as much again.

@@ -23,4 +23,18 @@ Tests with no clock run at low priority, so that those with real nodes are not s
 
 **A wrong guess** was that low priority would shield the tests with real nodes. Both later runs lost a test of `cli` to a node that stood still. So `cli` now runs last and alone, on twice the forks. So does `server`, after a fourth run of 15 minutes in which a fence's timeout of 1 s ran out beside the other modules' starts. No test's limits changed.
 
-**The aim of 12 minutes is missed.** The lab takes about nine, and `cli` follows it. To get there, shorten `grow`'s cool-down and the four classes of `cli` that take about four minutes each. A small machine runs one module at a time, which was not tried.
+## The releases' data runs beside the lab
+
+`cli` was timed by class on four forks and eight shared cores, with a load average of 100 and for some minutes 450. So only the proportions count. Its classes took 6,300 s in all, and 112 minutes of CPU.
+
+`FrozenDataTest` and `FrozenArchiveTest` took 745 s and 397 s. Their 43 runs take turns at one port, since a frozen idempotency key is bound to its address. So they form one chain, which each release lengthens, and one of their two forks only waits. The last column replays the measured times on eight forks; the whole suite was not run.
+
+| Option | Verdict | `cli` |
+|---|---|---|
+| As it was | | 867 s |
+| **The two classes on one fork, beside the lab** | All 43 passed under that load. | 742 s |
+| Also the longest classes first | Surefire orders by time only from a file that it rewrites. The gain came from two classes that the worst load had stretched. | 648 s |
+| All of `cli` beside the lab | Two tests failed under that load: a stuck handler left two runs behind in place of one, and two nodes did not answer a `pause`. | Not tried |
+| One listener for several specimens | It could not tell whose a wrong key is, and finding wrong keys is its job. | Not tried |
+
+**The aim of 12 minutes is missed.** The lab takes about nine, and `server` and `cli` follow it. `grow` alone takes six, and `cli`'s CPU alone fills 32 cores for three and a half. So scheduling cannot get there without starving nodes. What is left is to shorten `grow`'s cool-down, and to start fewer JVMs. A small machine runs one module at a time, which was not tried.

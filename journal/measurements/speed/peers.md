@@ -154,3 +154,11 @@ So the two differ mainly in replication and the store. In [Semel's profile](figu
 handlers and compression are 44% of the CPU, and the peer pays for the same. Checkpoints and the store are another 32%, which it is spared.
 To hold twice as much on the same cores, Semel would have to do all that is not shared for next to nothing. We kept the stronger
 peer all the same, since it is what a good team would build.
+
+## With 2.0.0
+
+One run of 30 s for each rate, at `cab49b7d`, with `--aeron-shards 2`. [The manual](../../../docs/performance.md#against-other-systems) has the table. The rates were fixed beforehand, so no system's highest held rate was found: both held 55,000, and neither 85,000.
+
+The host withheld 3 to 640 core-seconds of a round. In the worst round PostgreSQL refused 2% of 22,000, Aeron had a p99 of 40 ms at 70,000, and Semel's run was cut off by our time limit before its audit.
+
+Semel now takes 5 to 25% less CPU than Aeron up to 100,000. At 130,000 its checkpoints fell behind on the one disk, and it settled less than it had at 100,000. Aeron, which has no store, settled 126,500. **That overload should cost no goodput, and was not traced.**

@@ -4,7 +4,7 @@ Status: superseded by [Groups that went round the cluster, and five machines tha
 
 One machine cannot show real power loss, a real partition, or whether more machines add capacity.
 These are runs of `bin/larkfield node`, `services`, `load` and `audit` on virtual machines, as
-[the lab](../../../docs/lab.md#across-machines) describes. **Every audit was clean, and no effect in doubt was sent again.**
+[the lab](../../../testing/lab.md#across-machines) describes. **Every audit was clean, and no effect in doubt was sent again.**
 The [latest runs](#the-latest-runs) come first. The [earlier ones](#earlier-runs) had older code and other machines, so the
 two do not show what the code gained.
 

@@ -130,7 +130,7 @@ These are single runs with clean audits. The first two are of builds from just b
 
 ## After the second attempt
 
-These are three runs of five minutes of `4a67a696`, preloaded, in turn with the release. The manual has [each run](../../../docs/performance.md#the-headline). All audits were clean.
+These are three runs of five minutes of `4a67a696`, preloaded, in turn with the release. [Each run](figures-before-2.0.0.md#the-headline) is kept. All audits were clean.
 
 | Medians of three | `b3d71c79` | Now | Limit |
 |---|---|---|---|
@@ -185,3 +185,30 @@ We know of no design that reaches 0.65. [Short cores](../../bugs/load/short-core
 
 The one calm pair suggests 2.5 ms for 8 µs, which is too little evidence for a change. **Its p99s are far above those of the five-minute runs, and we do not know why.**
 It was another machine, and slow syncs were not kept. But this build also counts held calls in admission (`83dd2f6f`), which came after those runs, so it may be a regression. Time the two builds in turn.
+
+We then did, for 75 s at a time on one machine, with the later build at 5 ms. All audits were clean.
+
+| Build | Cores' seconds withheld | Refused | Median | A good second's p99 | p99 | µs an order |
+|---|---|---|---|---|---|---|
+| `4a67a696`, 7 ms | 40; 2; 6 | None | 17.1; 15.7; 18.4 | 22 to 24 | 104; 55; 333 | 196; 171; 193 |
+| `c083cef6` at 5 ms | 14; 66; 1 | None; 5.4%; none | 14.7; 38.0; 14.2 | 19 to 21 | 88; 1,349; 93 | 192; 226; 179 |
+
+The older build has the high p99s too, so they are not the change to admission. They come as [a sawtooth](a-sawtooth-at-the-peak.md), probably from the disk.
+**We took 5 ms,** since the best five-minute runs missed by 0.2 to 4.2 ms and good seconds gain 3. No five-minute run on a quick disk has confirmed it.
+
+## The release
+
+These are medians of three runs of five minutes of `59a658ac`, in turn with `b3d71c79`, on a machine whose disk was slow. The manual has [each run](../../../docs/performance.md#the-headline).
+
+| | `b3d71c79` | 2.0.0 | Limit |
+|---|---|---|---|
+| The nodes' CPU for an order | 222 µs | 177 µs | 44 µs |
+| The loops | 170 | 138 | 36 |
+| The store's writers | 28.0 | 18.8 | 4 |
+| The log's threads | 4.3 | 4.7 | 3 |
+| The collector | 11.6 | 7.6 | 1 |
+| A client's wait: typical; slowest 1%; slowest | 38; 848; 8,188 ms | 24; 797; 4,678 ms | 3.5 ms |
+
+The slowest seem to have waited for the disk. The worst p99 in a spell of 10 s had a median of 41 ms in the 9 spells with at most 20 slow syncs, and 130 ms in the 36 with over 1,000.
+
+**What stands in the way.** For cost, the loops: no ablation above found a design that halves them. For the wait, five nodes' 550 MB/s on one shared disk, and [checkpoints that fall behind on it](../../bugs/load/slow-disk-refuses-the-peak.md). On [separate machines](../faults/five-questions-of-scale.md), withheld cores.

@@ -69,7 +69,8 @@ public record Effect(
   /**
    * A message: a command that runs exactly once on any key of any application, after this
    * transaction commits. Its reply or its {@link Refusal} is the outcome. Messages are unordered,
-   * and a command need not declare them.
+   * and a command need not declare them. The application, the key and the command have up to 1,024
+   * characters each. A refusal's body is {@code {"detail": ...}}.
    */
   public static Effect send(String app, String key, String command, Object input) {
     return new Effect(
@@ -107,7 +108,8 @@ public record Effect(
    *
    * <p>The name stays taken while the call is open, and then for as long as an idempotency record.
    * Only a {@linkplain Outcome#withdrawn withdrawal} frees it, so a new try after a decline needs a
-   * new name. Names belong to one key of one application, whatever the destination.
+   * new name. Names belong to one key of one application, whatever the destination. They have up to
+   * 255 characters, only a hash is stored, and a purge frees only those whose calls it withdraws.
    */
   public Effect once(String actionName) {
     Draft draft = new Draft(this);
@@ -117,7 +119,7 @@ public record Effect(
 
   /**
    * The same call, which its key's handlers can {@linkplain Transaction#cancel cancel} by this
-   * name.
+   * name, of 1 to 256 characters.
    */
   public Effect named(String name) {
     Draft draft = new Draft(this);
@@ -146,7 +148,9 @@ public record Effect(
 
   /**
    * The same call with a header, whose name its destination must list in {@code allow.headers}. The
-   * value is printable ASCII. It is logged, so it must be no secret.
+   * value is printable ASCII. It is logged, so it must be no secret. A call's headers have at most
+   * 4,096 characters. No destination can allow {@code authorization}, {@code cookie}, or a header
+   * that it sets itself. A {@code traceparent} takes the place of Semel's.
    */
   public Effect header(String headerName, String value) {
     Draft draft = new Draft(this);

@@ -6,7 +6,8 @@ import java.util.function.BiConsumer;
 
 /**
  * One handler for the outcomes of several effects. Each outcome reaches exactly one of its join's
- * handlers, once.
+ * handlers, once. After a purge of the key no handler runs, and each open effect leaves a note for
+ * an operator, since another may have succeeded unheard.
  */
 public final class Join {
   /** The most effects of one join. */
@@ -78,7 +79,10 @@ public final class Join {
     emit(tx, effects, "");
   }
 
-  /** The same, with a {@linkplain Outcome#context context} for each of the outcomes. */
+  /**
+   * The same, with a {@linkplain Outcome#context context} of up to 2,048 characters for each of the
+   * outcomes.
+   */
   public void emit(Transaction tx, List<Effect> effects, String context) {
     List<Effect> members = new ArrayList<>(effects.size());
     for (Effect effect : effects) {

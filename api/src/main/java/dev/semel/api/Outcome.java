@@ -27,7 +27,9 @@ public interface Outcome {
 
   /**
    * Whether the body is not the whole answer: it was cut at 64 KiB, or its encoding could not be
-   * undone. It is then unlikely to bind, so read it as a {@code byte[]}.
+   * undone, as with {@code br} and {@code zstd}. It is then unlikely to bind, so read it as a
+   * {@code byte[]}. A body with no length also counts as cut if its TLS connection ends without
+   * {@code close_notify}, unless it is a whole JSON object or list.
    */
   default boolean truncated() {
     return false;
@@ -35,7 +37,9 @@ public interface Outcome {
 
   /**
    * Those of the answer's headers that its destination lists in {@code replies.keep-headers}, by
-   * their names in lower case. An answer that an operator has given has none.
+   * their names in lower case. An answer that an operator has given has none, and nor has a fenced
+   * receiver's, or one from before its group was upgraded. A value of over 2,048 characters is left
+   * out.
    */
   default Map<String, String> headers() {
     return Map.of();

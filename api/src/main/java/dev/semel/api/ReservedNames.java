@@ -32,6 +32,8 @@ public final class ReservedNames {
   private static final Pattern LIBRARIES =
       Pattern.compile("~(await|join|saga|saga-join|schedule|sequence|workflow)/");
 
+  private static final Pattern TIMED = Pattern.compile("~(saga|schedule|signal|workflow)/");
+
   private ReservedNames() {}
 
   /**
@@ -40,6 +42,11 @@ public final class ReservedNames {
    */
   public static boolean isOfLibrary(String handler) {
     return LIBRARIES.matcher(handler).lookingAt();
+  }
+
+  /** Whether a record is of a library that lets timing decide in which run a handler is called. */
+  public static boolean dependsOnTiming(String record) {
+    return TIMED.matcher(record).lookingAt();
   }
 
   /** Each {@code STATE/SINCE/} in a {@linkplain #LISTS note}. */

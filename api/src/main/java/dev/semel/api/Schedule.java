@@ -61,7 +61,9 @@ public final class Schedule {
   /**
    * Starts the key's series, or changes its later times, and returns the next one.
    *
-   * @param cron such as {@code "0 6 * * MON"}
+   * @param cron such as {@code "0 6 * * MON"}: the minute, hour, day, month and weekday. Each is
+   *     {@code *}, a number, a name, a range, a step or a list of those. The day or the weekday
+   *     must be {@code *}.
    * @throws Refusal if the expression is not valid, with the cause; or a conflict, if the change
    *     would add or drop times that have passed
    */

@@ -39,7 +39,11 @@ public final class Sequence {
   /**
    * Emits a call or a message in its turn. It takes no {@code then} or {@code named}. A {@code
    * once} name that the key has emitted fails this run. If the key emits it while the call waits,
-   * the call is dropped.
+   * the call is dropped. A call without one is given one as it is queued, so that its idempotency
+   * key does not depend on which run emits it.
+   *
+   * <p>The body has at most 256 KiB, and a message's input is written as for a provider. A purge
+   * erases the waiting effects, and what the key emits afterwards may overtake the open one.
    */
   public void emit(Transaction tx, Effect effect) {
     emit(tx, effect, "");

@@ -3,6 +3,7 @@ package dev.semel.api;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a key's {@linkplain ReservedNames#LISTS note of its lists} equal to its states. */
 final class StateLists {
@@ -20,14 +21,22 @@ final class StateLists {
     return listed.containsKey(recordName);
   }
 
-  /** Says whether that took a change. */
-  boolean update(Transaction tx) {
+  /**
+   * Says whether the note has changed. An entry never expires, so its state's record is written
+   * again: code that did not list it may have given it a lifetime.
+   *
+   * @param written a record that this run has written already
+   */
+  boolean update(Transaction tx, @Nullable String written) {
     String before = tx.get(ReservedNames.LISTS, String.class).orElse("");
     String after = "";
     for (Map.Entry<String, List<String>> flow : listed.entrySet()) {
       String state = tx.get(flow.getKey(), String.class).orElse("");
       if (flow.getValue().contains(state)) {
         after += entryFor(tx, state + "/", before);
+        if (!flow.getKey().equals(written)) {
+          tx.put(flow.getKey(), state);
+        }
       }
     }
     if (after.equals(before)) {

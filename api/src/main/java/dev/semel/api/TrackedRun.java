@@ -16,7 +16,8 @@ final class TrackedRun implements Transaction, State.Watcher {
   /** Null if this run leaves no line. */
   private @Nullable KeyHistory history;
 
-  private boolean wroteListedState;
+  /** The last record of a listed state that this run has written or deleted. */
+  private @Nullable String writtenState;
 
   TrackedRun(Transaction tx, @Nullable KeyHistory history, StateLists lists) {
     this.tx = tx;
@@ -26,8 +27,8 @@ final class TrackedRun implements Transaction, State.Watcher {
 
   /** Call it once the handler has returned. */
   void end(String handler, @Nullable Outcome outcome) {
-    if (wroteListedState) {
-      lists.update(tx);
+    if (writtenState != null) {
+      lists.update(tx, writtenState);
     }
     if (history != null) {
       history.add(tx, handler, outcome, did);
@@ -41,7 +42,7 @@ final class TrackedRun implements Transaction, State.Watcher {
 
   @Override
   public void put(String name, Object value) {
-    wroteListedState |= lists.watches(name);
+    writtenState = lists.watches(name) ? name : writtenState;
     tx.put(name, value);
   }
 
@@ -56,7 +57,7 @@ final class TrackedRun implements Transaction, State.Watcher {
 
   @Override
   public void delete(String name) {
-    wroteListedState |= lists.watches(name);
+    writtenState = lists.watches(name) ? name : writtenState;
     tx.delete(name);
   }
 

@@ -31,7 +31,11 @@ public final class Tracking {
   /** The reply of the query {@link ReservedNames#TRACKING}. */
   record Kept(boolean history, List<String> lists) {}
 
-  /** Keeps a line for each run that commits, for at least this long or until a purge. */
+  /**
+   * Keeps a line for each run that commits, for at least this long or until a purge. A join has a
+   * line for each outcome. A line's time is {@link Transaction#roughNow}, so a history never holds
+   * a run back.
+   */
   public Tracking history(Duration lineLifetime) {
     return history(lineLifetime, key -> true);
   }
@@ -78,7 +82,7 @@ public final class Tracking {
   public Registry on(Registry registry) {
     KeyHistory history = lifetime == null ? null : new KeyHistory(lifetime, keys, answerBytes);
     StateLists lists = new StateLists(listed);
-    registry.command("~relist", byte[].class, (tx, ignored) -> lists.update(tx));
+    registry.command("~relist", byte[].class, (tx, ignored) -> lists.update(tx, null));
     registry.query(
         ReservedNames.TRACKING,
         (key, ignored) ->

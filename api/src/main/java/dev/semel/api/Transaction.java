@@ -5,7 +5,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** One key's records, and the changes that a handler decides on. They all commit, or none does. */
+/**
+ * One key's records, and the changes that a handler decides on. They all commit, or none does.
+ *
+ * <p>A run may decide 1 MiB. That counts the values written, the effects, the reply, and the key
+ * and name of each record used, but not values that are only read.
+ */
 public interface Transaction extends Records {
   /**
    * Writes a record that stays until it is deleted or replaced. The value is a {@code byte[]}, or
@@ -19,12 +24,22 @@ public interface Transaction extends Records {
   /**
    * Writes a record that stays for at least {@code lifetime} of the cluster's running time, and
    * beyond that while a chain of runs that has used its name waits for an outcome or a timer.
+   *
+   * <p>A key's records with the same lifetime expire in the order of their writes, except those
+   * that a chain has kept. An effect that waits for its outcome delays expiry in its whole group,
+   * by at most about an hour plus the time to copy the kept records. Records written during that
+   * delay, or soon after, may stay longer by half its length, up to 20 minutes.
    */
   void put(String name, Object value, Duration lifetime);
 
   /**
    * Keeps a record from expiring while this chain of runs waits, as reading or writing it does. It
    * need not exist yet.
+   *
+   * <p>A chain remembers 1 KiB of names. Beyond that, its effects keep all of the key's records,
+   * and a timer keeps those of the run that scheduled it. A timer's records stay until it is due
+   * and up to half its delay longer, even if it is unscheduled. If it is late, they stay until it
+   * fires.
    */
   default void keep(String name) {
     get(name, byte[].class);
@@ -38,6 +53,9 @@ public interface Transaction extends Records {
    * repeat of an earlier command gets 410, and does not run. The calls of earlier runs are
    * {@linkplain #cancel cancelled}, and no outcome handler runs for them or for those runs'
    * messages. This run's own effects and reply stand, as does what it writes afterwards.
+   *
+   * <p>A group tracks each purge until it has looked through all of its open calls and messages.
+   * While it tracks 10,000, a command that purges gets 429.
    */
   default void purge() {
     throw new UnsupportedOperationException("this class has no purge; test with Sandbox");
@@ -69,7 +87,8 @@ public interface Transaction extends Records {
    * Asks that the effects which this key has emitted so far {@linkplain Effect#named under a name}
    * are not sent. One that has certainly not acted is {@linkplain Outcome#withdrawn withdrawn}. Any
    * other goes on to its service's answer, so its outcome handler must be ready to undo a success.
-   * It does nothing if no such effect is open.
+   * It does nothing if no such effect is open. A run may cancel 64 names. While 10,000 of a group's
+   * cancellations wait for the disk, a command that cancels gets 429.
    */
   void cancel(String name);
 
@@ -82,7 +101,7 @@ public interface Transaction extends Records {
   /**
    * For a library that stores an effect for a later run to emit, as {@link Sequence} does. Each
    * call gives another <i>origin</i>, to be stored with one effect. What follows its last slash is
-   * that effect's {@link Effect#once} name, unless it has its own.
+   * unique, and begins that effect's {@link Effect#once} name, unless it has its own.
    */
   default String newOrigin() {
     throw new UnsupportedOperationException("this class has no newOrigin; test with Sandbox");
@@ -107,8 +126,14 @@ public interface Transaction extends Records {
 
   /**
    * Has one of this application's commands run on this key, once, and not before {@code due}. It
-   * replaces the key's timer of this name, if there is one. The command's reply goes nowhere.
+   * replaces the key's timer of this name, if there is one. The command's reply goes nowhere. A
+   * time in the past counts as now. A key's timers fire in order of due time, and then of name. The
+   * command begins a new chain, for which {@code ?wait=settled} does not wait.
    *
+   * @param name from 1 to 256 characters. If a run schedules several timers of one command, put no
+   *     random number in their names, since their calls' idempotency keys follow the order of the
+   *     names.
+   * @param due before the year 10000
    * @param input written as JSON now; a {@code byte[]} must hold JSON
    */
   void schedule(String name, Instant due, String command, Object input);
@@ -123,7 +148,7 @@ public interface Transaction extends Records {
 
   /**
    * The time by the clocks of most of the group's nodes, which timers go by too. It stays the same
-   * throughout one run.
+   * throughout one run. One wrong clock moves it by 5 s at most.
    */
   Instant now();
 

@@ -60,7 +60,6 @@ record WaitingEffect(
   }
 
   void emit(Transaction tx, String handler) {
-    String ownName = targetKey == null ? origin.substring(origin.lastIndexOf('/') + 1) : null;
     tx.actFor(origin);
     tx.emit(
         new Effect(
@@ -74,6 +73,12 @@ record WaitingEffect(
             deadline,
             method,
             headers,
-            onceName == null ? ownName : onceName));
+            onceName == null && targetKey == null ? ownName() : onceName));
+  }
+
+  /** As a generated key does, it covers the method and path, which another history may change. */
+  private String ownName() {
+    String target = method == null ? path : method + " " + path;
+    return origin.substring(origin.lastIndexOf('/') + 1) + ":" + target.hashCode();
   }
 }

@@ -6,6 +6,7 @@ import dev.semel.api.Cause;
 import dev.semel.api.Effect;
 import dev.semel.api.Join;
 import dev.semel.api.Refusal;
+import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision.Touched;
 import dev.semel.app.codec.Codecs;
@@ -213,6 +214,9 @@ public final class WriteSet<R> extends ConfinedRun
   public void put(String name, Object value, Duration lifetime) {
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("a record's lifetime must be above zero");
+    } else if (name.equals(ReservedNames.LISTS)) {
+      throw new IllegalArgumentException(
+          "the record " + name + " says which lists its key is in, so it can have no lifetime");
     }
     write(name, value, lifetime);
   }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.BucketStore;
 import dev.semel.backup.store.FolderStore;
+import dev.semel.backup.store.Vault;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -117,9 +122,30 @@ class StoresTest {
     Path live = Files.write(folder.resolve("stream/.incoming-live"), new byte[1]);
     Files.setLastModifiedTime(dead, FileTime.from(Instant.now().minusSeconds(3600)));
 
-    store.deleteAll(List.of("stream/1"));
+    store.deleteAll("stream", List.of("stream/1"));
 
     assertThat(dead).doesNotExist();
     assertThat(live).exists();
+  }
+
+  /** The history first expires while those files are too young to be taken for a dead writer's. */
+  @Test
+  void anExpiredHistoryKeepsNoUnfinishedWrite(@TempDir Path folder) throws IOException {
+    ArchivedHistory history =
+        new Archive(new Vault(new FolderStore(folder), new ArchiveKey("k".repeat(32))))
+            .history("3fa85f64c1d2");
+    List<Path> dead = new ArrayList<>();
+    for (String place : List.of("groups/0/checkpoints/0", "groups/0/parts/7")) {
+      Path beside = Files.createDirectories(folder.resolve("histories/3fa85f64c1d2/" + place));
+      dead.add(Files.write(beside.resolve(".incoming-dead"), new byte[1]));
+    }
+    history.expire();
+    for (Path file : dead) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(30)));
+    }
+
+    history.expire();
+
+    assertThat(dead).noneMatch(Files::exists);
   }
 }

@@ -71,7 +71,7 @@ class BucketTest extends ProcessTest {
     }
     assertThat(store.list("a")).containsExactly("b");
     assertThat(store.list("a/b")).hasSize(1100).contains("0", "1099");
-    store.deleteAll(names);
+    store.deleteAll("a/b", names);
     assertThat(store.list("a/b")).isEmpty();
     assertThat(store.get("a/b/0")).isNull();
   }

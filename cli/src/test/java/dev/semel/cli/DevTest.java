@@ -36,7 +36,7 @@ class DevTest extends ProcessTest {
     JavaProcess dev =
         new JavaProcess(JavaProcess.LIGHT_OPTIONS, Semel.class, arguments, folder.resolve("log"));
     try {
-      awaitServing(dev, 1);
+      awaitServing(dev);
       assertThat(cluster.config()).content().contains("[[nodes]]", "[destinations.\"pay\"]");
       try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
         Traffic traffic = new Traffic(client);
@@ -49,8 +49,11 @@ class DevTest extends ProcessTest {
         assertThat(Run.of("dev", data, "--nodes=3").exitedWith(2).err())
             .contains("holds a cluster of 1 nodes and 4 groups");
 
-        dev.restart();
-        awaitServing(dev, 2);
+        // It is told no port now, so the client finds it only if the folder has kept them.
+        List<String> again = arguments.stream().filter(it -> !it.startsWith("--port=")).toList();
+        dev =
+            new JavaProcess(JavaProcess.LIGHT_OPTIONS, Semel.class, again, folder.resolve("log2"));
+        awaitServing(dev);
         traffic.round();
       }
     } finally {
@@ -66,7 +69,7 @@ class DevTest extends ProcessTest {
     JavaProcess dev =
         new JavaProcess(JavaProcess.LIGHT_OPTIONS, Semel.class, arguments, folder.resolve("log"));
     try {
-      awaitServing(dev, 1);
+      awaitServing(dev);
       Files.writeString(jar, "half a jar");
       eventually(() -> assertThat(dev.output()).contains("The changed jars do not run"));
 
@@ -98,8 +101,8 @@ class DevTest extends ProcessTest {
     }
   }
 
-  private static void awaitServing(JavaProcess dev, int times) throws Exception {
-    while (dev.output().lines().filter(line -> line.contains("is serving at")).count() < times) {
+  private static void awaitServing(JavaProcess dev) throws Exception {
+    while (!dev.output().contains("is serving at")) {
       assertThat(dev.process().isAlive()).as(dev.output()).isTrue();
       Thread.sleep(50);
     }

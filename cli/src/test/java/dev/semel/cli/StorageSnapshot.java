@@ -23,7 +23,7 @@ record StorageSnapshot(Path archive, Map<String, byte[]> objects) {
       store.putIfAbsent(object.getKey(), object.getValue());
     }
     store.deleteAll(
-        of(archive).objects.keySet().stream().filter(it -> !objects.containsKey(it)).toList());
+        "", of(archive).objects.keySet().stream().filter(it -> !objects.containsKey(it)).toList());
   }
 
   private void add(String name, FolderStore store) throws IOException {

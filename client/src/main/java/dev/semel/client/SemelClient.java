@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Sends calls straight to the primaries of their keys, and sends them again, with the same
  * idempotency key, through fail-overs and overload until their deadline. One client serves any
  * number of threads. Calls that are open at the same time may run in any order.
+ *
+ * <p>From Java 24, {@code --enable-native-access=ALL-UNNAMED} silences a warning about the network
+ * library.
  */
 public final class SemelClient implements AutoCloseable {
   private final List<LoopClient> parts = new ArrayList<>();
@@ -142,7 +145,10 @@ public final class SemelClient implements AutoCloseable {
       return this;
     }
 
-    /** Certificates for https nodes. By default the JDK's authorities are trusted. */
+    /**
+     * Certificates for https nodes. By default the JDK's authorities are trusted. They are read
+     * once, by {@link #build}.
+     */
     public Builder tls(Tls tls) {
       options.tls(tls);
       return this;
@@ -172,7 +178,10 @@ public final class SemelClient implements AutoCloseable {
       return this;
     }
 
-    /** Trades up to this much delay on a busy connection for fewer system calls. Default none. */
+    /**
+     * Trades up to this much delay on a busy connection for fewer system calls. Default none. At
+     * high rates, 200 microseconds saves CPU.
+     */
     public Builder linger(Duration linger) {
       options.linger(linger);
       return this;

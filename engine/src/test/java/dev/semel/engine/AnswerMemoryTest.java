@@ -131,6 +131,27 @@ class AnswerMemoryTest {
     assertThat(pay.calls.size()).isBetween(1, MOST_HELD / 4);
   }
 
+  /** Answers wait for their handler and fill the memory, and no call is in flight. */
+  @Test
+  void norForALoneCallThatCannotBeRepeated() {
+    pay.delayMillis = _ -> 20;
+    pay.instead = _ -> new Result.Response(200, _ -> null, LARGE.body(), false, 0);
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO)
+                .withConcurrency(2 * EFFECTS),
+            Destination.fenced("ship"));
+    group.newView().ask(new GroupRequest.SetPaused("pay", true));
+    IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
+    group.applications = List.of(new HeldWorker("shop"));
+    group.diskRoom = new DiskRoom(0, 1L << 40, 1L << 40);
+    group.newView().ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+
+    assertThat(pay.calls.size()).isBetween(1, MOST_HELD / 4);
+  }
+
   /** All calls are in flight when the disk fills, so no handler can take their answers. */
   private void letAThirdPartysAnswersSuddenlyGrow() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);

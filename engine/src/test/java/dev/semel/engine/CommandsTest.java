@@ -335,6 +335,7 @@ class CommandsTest {
   }
 
   static Problem problem(GroupReply reply) {
+    assertThat(reply).isInstanceOf(GroupReply.Failure.class);
     return ((GroupReply.Failure) reply).problem();
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,6 +13,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's body is the time in milliseconds that its service takes. */
 @ParameterizedClass
@@ -79,6 +82,30 @@ class JoinsTest extends RestoreFixture {
     assertThatNothingIsLeft();
   }
 
+  /** Each would be promoted at once, and finding it takes a visit to every slot. */
+  @Test
+  void noSuccessIsHeldWhileMemoryIsFull() {
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, 8 << 20, 0);
+    group.newView().runSeconds(5);
+    app.run(tx -> emit(tx, call(FOR_EVER + 1)));
+    group.runSeconds(1);
+    byte[] slowAndLarge = ("0".repeat(30_000) + 9000).getBytes(UTF_8);
+    for (int i = 0; i < 80; i++) {
+      List<Effect> both = List.of(call(1000 + 10 * i), Effect.call("pay", "/book", slowAndLarge));
+      app.run(tx -> join(tx, both));
+    }
+    group.run(Duration.ofMillis(100));
+    for (int i = 0; group.engine.memoryBytes() < 13 << 19; i++) {
+      String name = "filler" + i;
+      app.run(tx -> tx.put(name, new byte[100_000]));
+    }
+    long promoted = count(Event.SLOT_PROMOTED);
+    group.runSeconds(2);
+
+    assertThat(count(Event.SLOT_PROMOTED)).isEqualTo(promoted);
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(80);
+  }
+
   @Test
   void aHeldSuccessIsAskedForAgainAfterAFailOver() {
     join(100, 600);
@@ -126,6 +153,18 @@ class JoinsTest extends RestoreFixture {
     group.applications = List.of(app);
     group.newView().runSeconds(60);
     assertThat(heard()).isEqualTo("whole 0:200 1:200;");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: removed-applications-outcomes-stay")
+  void anOperatorCanDiscardTheOutcomesOfAnApplicationThatIsGone() {
+    join(100, 600);
+    group.applications = List.of();
+    group.newView().runSeconds(30);
+
+    EffectReport stuck = reportOf(State.OUTCOME_PENDING);
+    assertThat(group.ask(new GroupRequest.DiscardEffect(stuck.id(), State.OUTCOME_PENDING)))
+        .isNotInstanceOf(GroupReply.Failure.class);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.semel.api.Transaction;
 import dev.semel.format.AppKey;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -63,6 +64,17 @@ class ListsTest {
       assertThat(TestGroup.body(app.run(tx -> tx.put(ReservedNames.LISTS, value)))).isEqualTo("0");
       assertThat(entries()).isEmpty();
     }
+  }
+
+  /** Its entries would outlive it, and no later run could find them. */
+  @Test
+  void aNoteCannotHaveALifetime() {
+    group.newView();
+
+    GroupReply reply = app.run(tx -> tx.put(ReservedNames.LISTS, "a/1/", Duration.ofSeconds(1)));
+
+    assertThat(entries()).isEmpty();
+    assertThat(reply.toString()).contains("HANDLER_FAILED");
   }
 
   private List<String> entries() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.app.HandlerLimits;
+import dev.semel.format.EntryTime;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.report.MessageCounts;
@@ -14,6 +15,7 @@ import dev.semel.primary.request.GroupRequest.ChangeMessage;
 import dev.semel.primary.request.GroupRequest.ChangeMessage.Verb;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,33 @@ class MessagesTest extends ThreeGroups {
     newViews();
     run(500);
     assertThat(delivered).isEmpty();
+  }
+
+  /** A restore to a time cuts each log by its hybrid clock, and must keep a result's cause. */
+  @Test
+  void whatAMessageCausesIsLaterByTheHybridClockThoughItsSendersWallClockIsAhead() {
+    groups.get(0).wallMillis += 2_000;
+    deaf.add(1);
+    send("add", 1);
+    long sent = lastHybridTime(0);
+    assertThat(lastHybridTime(1)).isLessThan(sent);
+
+    deaf.clear();
+    while (read(1, "sum") == 0) {
+      assertThat(groups.get(1).runningMillis()).isLessThan(1_500);
+      run(10);
+    }
+
+    assertThat(lastHybridTime(1)).isGreaterThan(sent);
+  }
+
+  private long lastHybridTime(int group) {
+    return groups.get(group).log.stream()
+        .map(EntryTime::of)
+        .filter(Objects::nonNull)
+        .mapToLong(EntryTime::hybrid)
+        .max()
+        .orElse(0);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
@@ -359,7 +360,30 @@ class RepeatedRestoresTest extends RestoreFixture {
     group.runSeconds(10);
 
     assertThat(group.primary.report().destinations()).allMatch(it -> it.alarm() == null);
-    assertThat(pay.actions).containsExactly("1", "2");
+    assertThat(pay.actions).containsExactly("2");
+    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0)); // Its ID may have been another's.
+    group.runSeconds(10);
+    assertThat(pay.actions).containsExactly("2", "1");
+  }
+
+  /** The other two signs that the log has gone back come in the replies to effects. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesItEndOneThatACallHasRaised(boolean isClosed) {
+    start(DestinationKind.FENCED);
+    pay.instead = _ -> isClosed ? new Result.Closed() : new Result.Alarm("another body", true);
+    app.run(tx -> tx.emit(call(1)));
+    group.runSeconds(10);
+    assertThat(group.report("pay").alarm()).isNotNull();
+    pay.instead = _ -> null;
+
+    archive().incomplete().run();
+    resume();
+    app.run(tx -> tx.emit(call(2)));
+    group.runSeconds(10);
+
+    assertThat(group.primary.report().destinations()).allMatch(it -> it.alarm() == null);
+    assertThat(pay.actions).containsOnlyOnce("2");
   }
 
   @Test

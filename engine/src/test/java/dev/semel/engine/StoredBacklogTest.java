@@ -7,6 +7,7 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Result;
@@ -70,6 +71,39 @@ class StoredBacklogTest {
     pay.calls.clear();
     pay.actions.clear();
     pay.instead = _ -> null;
+  }
+
+  @Test
+  void anEffectThatLeftMemoryUnarchivedStillWaitsForTheArchiveWhenItIsBack() {
+    long[] archivedOp = {Long.MAX_VALUE};
+    group.archive =
+        () ->
+            new ArchiveProgress(
+                ArchiveProgress.Use.EFFECTS_WAIT,
+                1,
+                true,
+                Math.min(group.commit, archivedOp[0]),
+                false,
+                false);
+    start(DestinationKind.FENCED);
+    emit(1, "early");
+    group.runSeconds(1);
+    assertThat(pay.sent).hasSize(10);
+
+    archivedOp[0] = group.commit;
+    long spilled = group.engine.counters().get(Event.EFFECT_SPILLED);
+    for (int i = 0; i < 30; i++) {
+      emit(1, "late");
+      group.checkpoint();
+      group.run(Duration.ofMillis(10));
+    }
+    group.runSeconds(2);
+    assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(spilled);
+    assertThat(pay.sent).hasSize(10);
+
+    archivedOp[0] = Long.MAX_VALUE;
+    group.runSeconds(10);
+    assertThat(pay.sent).hasSize(310);
   }
 
   @ParameterizedTest

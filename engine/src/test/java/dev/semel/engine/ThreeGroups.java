@@ -43,7 +43,7 @@ abstract class ThreeGroups {
   final Map<String, CommandHandler<Integer>> commands = new HashMap<>();
   boolean outcomesFail;
 
-  private final Application app =
+  final Application app =
       new Application() {
         @Override
         public String name() {

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore adopts entries that the lost history may have dropped, and decided again. */
 class UncertainEffectsTest {
@@ -115,6 +116,36 @@ class UncertainEffectsTest {
     assertThat(group.read("alice")).isNotEqualTo("\"paid\"");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
     assertThat(pay.actions).containsExactly("bob");
+  }
+
+  /** Every disk is put back, so Alice's effect gets the ID under which the receiver has Bob's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAfterTheRestoreThatEndsAnAlarm(boolean triesAPlainRestoreFirst) {
+    group.isArchived = true;
+    group.startWithPay(DestinationKind.FENCED);
+    group.order("early");
+    group.runSeconds(3);
+    int snapshot = group.commit;
+    pay.withholdsAnswers = true;
+    group.order("bob");
+    pay.withholdsAnswers = false;
+    group.restartAll(snapshot);
+    group.runSeconds(3);
+    assertThat(group.report("pay").alarm()).contains("--incomplete");
+    group.order("alice");
+
+    if (triesAPlainRestoreFirst) {
+      new TestRestore(group, group.log).run();
+      group.runSeconds(3);
+    }
+    new TestRestore(group, group.log).incomplete().run();
+    group.release();
+    group.runSeconds(10);
+
+    assertThat(pay.actions).containsExactly("early", "bob");
+    assertThat(group.read("alice")).isNotEqualTo("\"paid\"");
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
   }
 
   @Test

@@ -90,7 +90,8 @@ class HeldRequestTest extends Loopback {
   void itFailsAsNotSentIfItIsNeverClearedAndLeavesTheConnectionToOthers(boolean http2)
       throws Exception {
     HttpClient client = client(serve(), new ClientOptions().http2(http2).maxConnections(1));
-    assertFails(sendWary(client, "/wary"), HttpFailure.Kind.LATE, false);
+    assertThat(assertFails(sendWary(client, "/wary"), HttpFailure.Kind.LATE, false))
+        .hasMessageContaining("not confirmed in time");
 
     assertThat(client.send(post(new byte[0]), WAIT).get().status()).isEqualTo(200);
     assertThat(arrived).doesNotContain("/wary");

@@ -709,6 +709,7 @@ public final class DestinationQueue {
 
   /** It visits every slot, so it looks only four times in a held answer's longest wait. */
   private void promoteLongHeld(boolean isMemoryFull, long nowNanos) {
+    slots.setMayHold(!isMemoryFull);
     long stepNanos = (fence == null ? SLOT_PATIENCE_NANOS : FENCED_HOLD_NANOS) / 4;
     if (slots.held() > 0 && (isMemoryFull || Math.abs(nowNanos - heldCheckedNanos) >= stepNanos)) {
       heldCheckedNanos = nowNanos;

@@ -17,6 +17,27 @@ import org.jspecify.annotations.Nullable;
  * an effect's ID, the service's action and the outcome commit together or not at all. Any number of
  * threads and processes may share the database, whose clock times the leases. Every method blocks,
  * but never for long on a lock, and each connection goes back to its pool as it came.
+ *
+ * <p>Connections must come from PostgreSQL's own JDBC driver, through any pool, and must not be in
+ * a transaction. One that cannot roll back is aborted. The service may share its pool, or PgBouncer
+ * in transaction mode. No named statement is prepared while the receiver has a connection, so only
+ * the service's other transactions need {@code prepareThreshold=0} behind a PgBouncer that does not
+ * track them.
+ *
+ * <p>{@code synchronous_commit = off} is overridden. With synchronous replication, a reply waits
+ * until the standby has all that it reports.
+ *
+ * <p>Open one receiver for the life of a process. Each ends all leases at its first call, and
+ * whenever the database's clock jumps or drifts by over 40 ms; the sender renews them at once. Keep
+ * the round trip to the database under 80 ms, or effects wait whenever that clock drifts.
+ *
+ * <p>While an action blocks, a retry of its effect waits for it, and so does a new primary's fence,
+ * with that group's calls behind it. After at most 2 s they get {@code in-progress} or 503, and the
+ * sender asks again. The action runs under the session's own timeouts.
+ *
+ * <p>Processes with a library of feature level 3 or earlier, as in release 1.0.0, must all stop
+ * before one with this library starts. {@link #open} needs the right to create its tables. Later
+ * libraries may run side by side.
  */
 public final class JdbcReceiver {
   /** What the service does for one effect. */

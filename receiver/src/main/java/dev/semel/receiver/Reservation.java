@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sole right to act on one effect. The effect is reported as in progress, across restarts too,
- * until exactly one of {@link #resolve} and {@link #release} is called, from any thread.
+ * until exactly one of {@link #resolve} and {@link #release} is called, from any thread. Once an
+ * operator has given the effect up, both do nothing.
  */
 public final class Reservation {
   private final EffectId id;

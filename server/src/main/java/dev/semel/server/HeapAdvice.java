@@ -31,9 +31,9 @@ record HeapAdvice(Budget budget, KeyMapUse use, int groupSize) {
     }
     String trouble =
         use.ledWithoutMaps() > 0
-            ? "its heap has no room for the key maps of %d groups that it leads, so they look for every new key on the disk"
+            ? "its heap has no room for the key maps of %d groups that it leads, so they read the disk more"
                 .formatted(use.ledWithoutMaps())
-            : "with %d members of each group down, its groups' key maps would take %d%% of the heap's room for them, and beyond that every new key is looked for on the disk"
+            : "with %d members of each group down, its groups' key maps would take %d%% of the heap's room for them, and beyond that they read the disk more"
                 .formatted(groupSize - majority(), percentAfterFailures());
     return Optional.of(
         trouble + "; restart it with SEMEL_JAVA_OPTS=-Xmx%dg, or add nodes".formatted(gibibytes));

@@ -155,6 +155,17 @@ final class StatusReporter {
     return extents;
   }
 
+  /** A node that is short of room with space on its disk has too much log in its memory. */
+  static String shortage(HostStatus now) {
+    if (now.nodeHealth().disk().isShort()) {
+      return "it is short of disk space";
+    }
+    long behind =
+        now.groups().stream().filter(it -> it.state() == GroupStatus.State.CATCHING_UP).count();
+    String cause = "it cannot store the log as fast as it comes, for want of disk speed or cores";
+    return behind == 0 ? cause : cause + ", and has " + behind + " groups to catch up on";
+  }
+
   private List<String> warnings(HostStatus now, List<String> ofJars, @Nullable ClusterMap map) {
     List<String> warnings = new ArrayList<>();
     barred(now)
@@ -170,7 +181,7 @@ final class StatusReporter {
       warnings.add("it is warming up, and cannot take another node's groups yet");
     }
     if (now.nodeHealth().shortOfRoom()) {
-      warnings.add("it is short of memory or disk space");
+      warnings.add(shortage(now));
     }
     if (!now.nodeHealth().failedProbes().isEmpty()) {
       warnings.add("it cannot reach " + String.join(", ", now.nodeHealth().failedProbes()));

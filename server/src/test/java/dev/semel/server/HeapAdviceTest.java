@@ -7,14 +7,14 @@ import java.util.Collections;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** One of five nodes with 64 groups, of the sizes in journal/decisions/storage/large-stores.md. */
+/** One of five nodes with 64 even groups, as in journal/decisions/storage/large-stores.md. */
 class HeapAdviceTest {
   private static final Budget DEFAULT = new Budget(4608L << 20, 0);
   private static final long INDEX_BYTES = 200_000_000;
   private static final long GROUP_BYTES_A_WEEK = 24_000_000;
 
   @Test
-  void theDefaultHeapCarriesAWeekOfOrdersWithTwoNodesDown() {
+  void theDefaultHeapCarriesAWeekOfEvenOrdersWithTwoNodesDown() {
     assertThat(adviceFor(DEFAULT, 1).warning()).isEmpty();
     assertThat(adviceFor(new Budget(4L << 30, 0), 1).percentAfterFailures()).isGreaterThan(100);
   }

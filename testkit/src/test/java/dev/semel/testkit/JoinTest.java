@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JoinTest implements Application {
   private static final List<Effect> THREE = List.of(bank("/0"), bank("/1"), bank("/2"));
@@ -37,6 +38,12 @@ class JoinTest implements Application {
             (tx, all) -> note(tx, "all", all),
             (tx, one) -> note(tx, "one", List.of(one)));
     Join patient = Join.declare(registry, "patient", (tx, all) -> note(tx, "all", all));
+    Join wide =
+        Join.declare(
+            registry,
+            "wide",
+            (_, _) -> {},
+            (tx, _) -> IntStream.range(0, 3).forEach(_ -> tx.emit(bank("/undo"))));
     Saga saga = Saga.declare(registry, "trip", (tx, _) -> note(tx, "undone", List.of()));
     Saga.Step step =
         saga.step(
@@ -66,6 +73,8 @@ class JoinTest implements Application {
               eager.emit(tx, List.of(bank("/0"), bank("/1")), "a");
               eager.emit(tx, List.of(bank("/2"), bank("/3")), "b");
             }
+            case "wide" ->
+                wide.emit(tx, IntStream.range(0, 32).mapToObj(i -> bank("/" + i)).toList());
             case "many" -> eager.emit(tx, Collections.nCopies(33, bank("/0")));
             case "half" ->
                 assertThatThrownBy(
@@ -155,6 +164,15 @@ class JoinTest implements Application {
     answer("/1");
     run("undo");
     assertThat(answer("/0", "/2", "/undo/s2", "/undo/s1", "/undo/s0")).isEqualTo("undone ;");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: broken-join-shares-one-runs-limits")
+  void eachOutcomeOfABrokenJoinMayEmitAsMuchAsARun() {
+    run("wide");
+    IntStream.range(1, 32).forEach(i -> answer("/" + i));
+    answer("/0!");
+    assertThat(box.calls()).hasSize(3 * 32);
   }
 
   private void assertThatOnlyTheNotesAreLeft() {

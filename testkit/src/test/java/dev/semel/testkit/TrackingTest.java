@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class TrackingTest implements Application {
   private static final State ORDER = new State("order", "new");
+  private static final State PARCEL = new State("parcel", "none");
 
   private final List<String> heard = new ArrayList<>();
   private final List<Class<?>> wrappers = new ArrayList<>();
@@ -40,12 +41,16 @@ class TrackingTest implements Application {
         new Tracking()
             .history(Duration.ofDays(9), key -> !key.equals("busy"))
             .list(ORDER, "held", "paid")
+            .list(PARCEL, "sent")
             .on(plain);
     wrappers.add(registry.getClass());
     Sequence events =
         Sequence.declare(registry, "events", (_, it) -> heard.add(it.context() + it.status()));
     plain.command("untracked", String.class, ORDER::enter);
+    plain.command("untracked-for-a-day", String.class, TrackingTest::enterForADay);
+    registry.command("for-a-day", String.class, TrackingTest::enterForADay);
     registry.command("enter", String.class, ORDER::enter);
+    registry.command("parcel", String.class, PARCEL::enter);
     registry.command("peek", byte[].class, (tx, _) -> wrappers.add(tx.getClass()));
     registry.command(
         "forget",
@@ -68,6 +73,11 @@ class TrackingTest implements Application {
         });
     registry.query("note", (key, _) -> key.get(ReservedNames.LISTS, String.class).orElse(""));
     registry.query("names", (key, given) -> key.names(given.get("prefix"), null, 1000));
+  }
+
+  private static String enterForADay(Transaction tx, String state) {
+    tx.put(ORDER.name(), state, Duration.ofDays(1));
+    return state;
   }
 
   @Test
@@ -106,6 +116,33 @@ class TrackingTest implements Application {
     shop.command("old", "~relist", "{}");
 
     assertThat(noteOf("old")).startsWith("paid/").isEqualTo(first);
+  }
+
+  @Test
+  void aListedStateOutlivesALifetimeThatUntrackedCodeGaveIt() {
+    shop.command("listed-before", "enter", "\"paid\"");
+    List<String> keys = List.of("relisted", "listed-before", "listed-by-its-parcel");
+    keys.forEach(key -> shop.command(key, "untracked-for-a-day", "\"paid\""));
+    shop.command("relisted", "~relist", "{}");
+    shop.command("listed-before", "~relist", "{}");
+    shop.command("listed-by-its-parcel", "parcel", "\"sent\"");
+
+    shop.advance(Duration.ofDays(2));
+
+    assertThat(keys).allMatch(key -> noteOf(key).startsWith("paid/"));
+    assertThat(keys).allMatch(key -> names(key, "order").contains("order"));
+  }
+
+  @Test
+  void onlyAStateThatIsNotListedKeepsALifetime() {
+    assertThatThrownBy(() -> shop.command("k", "for-a-day", "\"paid\""))
+        .hasMessageContaining("can have no lifetime");
+    shop.command("k", "untracked-for-a-day", "\"done\"");
+    shop.command("k", "~relist", "{}");
+
+    shop.advance(Duration.ofDays(2));
+
+    assertThat(names("k", "order")).isEmpty();
   }
 
   @Test

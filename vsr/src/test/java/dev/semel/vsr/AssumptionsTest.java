@@ -10,8 +10,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The pairs of runs in docs/guarantees.md. In each pair the survivors have the same disks and get
- * the same messages. The run with two faults must serve, so the run with three loses a command.
+ * The pairs of runs in journal/decisions/design/three-limits.md. In each pair the survivors have
+ * the same disks and get the same messages. The run with two faults must serve, so the run with
+ * three loses a command.
  */
 class AssumptionsTest {
   private final Script twoFaults = new Script() {};

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Generates a subclass whose code has live objects as constants. It reaches an application's
@@ -58,7 +59,7 @@ final class HiddenClass {
         CD_MethodHandle, "invokeExact", handle.type().describeConstable().orElseThrow());
   }
 
-  /** Calls the owner's method of this name. Any overload must be private. */
+  /** Calls the owner's method of this name. No overload may be callable from here. */
   static CodeBuilder call(CodeBuilder code, Class<?> owner, String name) {
     Method method = find(owner, name);
     Opcode virtual = owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL;
@@ -114,12 +115,17 @@ final class HiddenClass {
         .orElseThrow();
   }
 
-  private static Method find(Class<?> owner, String name) {
-    for (Method method : owner.getDeclaredMethods()) {
-      if (method.getName().equals(name) && !Modifier.isPrivate(method.getModifiers())) {
-        return method;
-      }
+  /** The order of declared methods differs from one JVM to the next, so only one may fit. */
+  static Method find(Class<?> owner, String name) {
+    boolean isOurs = owner.getPackageName().equals(HiddenClass.class.getPackageName());
+    List<Method> found =
+        Stream.of(owner.getDeclaredMethods())
+            .filter(it -> it.getName().equals(name) && !Modifier.isPrivate(it.getModifiers()))
+            .filter(it -> isOurs || Modifier.isPublic(it.getModifiers()))
+            .toList();
+    if (found.size() != 1) {
+      throw new NoSuchMethodError(owner.getName() + " has " + found.size() + " of " + name);
     }
-    throw new NoSuchMethodError(owner.getName() + "." + name);
+    return found.getFirst();
   }
 }

@@ -239,6 +239,7 @@ public final class ArchivedHistory {
       checkpoints((int) group).deleteBefore(Long.MAX_VALUE, List.of());
     }
     vault.deleteAll(
+        folder + "/jars",
         vault.list(folder + "/jars").stream().map(jar -> folder + "/jars/" + jar).toList());
     manifests().deleteBefore(Long.MAX_VALUE);
   }

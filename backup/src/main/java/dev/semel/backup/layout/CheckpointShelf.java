@@ -172,6 +172,7 @@ public final class CheckpointShelf {
     for (long owner : Series.numbersIn(vault, partsFolder)) {
       if (owner <= first) {
         vault.deleteAll(
+            partsFolder + "/" + owner,
             namesIn(partsFolder + "/" + owner).stream()
                 .filter(name -> !needed.contains(name))
                 .toList());

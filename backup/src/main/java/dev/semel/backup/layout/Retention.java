@@ -1,6 +1,7 @@
 package dev.semel.backup.layout;
 
 import dev.semel.backup.layout.HistoryManifest.Span;
+import dev.semel.backup.store.BadArchive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,16 @@ import java.util.function.Predicate;
 public final class Retention {
   /** A reader that has just listed the latest manifest must still find it. */
   private static final int SPARE_MANIFESTS = 8;
+
+  /**
+   * What a pruning keeps.
+   *
+   * @param firsts by group, the first checkpoint
+   */
+  private record Plan(
+      HistoryManifest manifest,
+      Map<Integer, ArchivedCheckpoint> firsts,
+      Predicate<StreamSegment> needed) {}
 
   private Retention() {}
 
@@ -29,7 +40,29 @@ public final class Retention {
       long cutOffMillis)
       throws IOException {
     HistoryManifest whole = history.nextManifest(description, wallMillis);
-    long[] firstOps = new long[description.groups()];
+    long lastManifest = whole.number() - 1;
+    try {
+      Plan plan = plan(history, whole, cutOffMillis);
+      if (history.isSealed() || !history.publish(plan.manifest())) {
+        return false;
+      }
+      lastManifest++;
+      delete(history, plan);
+      return plan.firsts().values().stream()
+              .filter(it -> it.wallMillis() <= cutOffMillis && !it.borrows())
+              .count()
+          == description.groups();
+    } catch (BadArchive fault) {
+      if (history.manifests().last() <= lastManifest) {
+        throw fault;
+      }
+      return false; // Another node has pruned meanwhile, and may have deleted what this one read.
+    }
+  }
+
+  private static Plan plan(ArchivedHistory history, HistoryManifest whole, long cutOffMillis)
+      throws IOException {
+    long[] firstOps = new long[whole.description().groups()];
     Map<Integer, ArchivedCheckpoint> firsts = new TreeMap<>();
     List<Span> checkpoints = new ArrayList<>(whole.checkpoints());
     for (int group = 0; group < firstOps.length; group++) {
@@ -57,29 +90,28 @@ public final class Retention {
           new Span(
               history.stream(node).search(kept.first(), kept.last() - 2, needed), kept.last()));
     }
-    if (history.isSealed()
-        || !history.publish(
-            new HistoryManifest(whole.number(), wallMillis, description, streams, checkpoints))) {
-      return false;
-    }
-    for (Map.Entry<Integer, Span> stream : streams.entrySet()) {
+    return new Plan(
+        new HistoryManifest(
+            whole.number(), whole.wallMillis(), whole.description(), streams, checkpoints),
+        firsts,
+        needed);
+  }
+
+  private static void delete(ArchivedHistory history, Plan plan) throws IOException {
+    for (Map.Entry<Integer, Span> stream : plan.manifest().streams().entrySet()) {
       Series<StreamSegment> series = history.stream(stream.getKey());
       Span kept = stream.getValue();
       series.deleteBefore(kept.first());
       if (kept.first() + 1 == kept.last()) {
-        history.fillStream(stream.getKey(), fillersAfter(series, kept, needed));
+        history.fillStream(stream.getKey(), fillersAfter(series, kept, plan.needed()));
       }
     }
-    for (Map.Entry<Integer, ArchivedCheckpoint> first : firsts.entrySet()) {
+    for (Map.Entry<Integer, ArchivedCheckpoint> first : plan.firsts().entrySet()) {
       history
           .checkpoints(first.getKey())
           .deleteBefore(first.getValue().number(), first.getValue().parts());
     }
-    history.manifests().deleteBefore(whole.number() - SPARE_MANIFESTS);
-    return firsts.values().stream()
-            .filter(it -> it.wallMillis() <= cutOffMillis && !it.borrows())
-            .count()
-        == firstOps.length;
+    history.manifests().deleteBefore(plan.manifest().number() - SPARE_MANIFESTS);
   }
 
   /**

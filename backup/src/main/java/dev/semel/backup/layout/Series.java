@@ -159,6 +159,7 @@ public final class Series<T> {
     for (long thousand : numbersIn(vault, folder)) {
       if (thousand * FOLDER_SIZE < first) {
         vault.deleteAll(
+            folder + "/" + thousand,
             numbersIn(vault, folder + "/" + thousand).stream()
                 .filter(number -> number < first)
                 .map(this::nameOf)

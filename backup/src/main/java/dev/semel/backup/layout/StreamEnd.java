@@ -10,6 +10,17 @@ import java.util.TreeMap;
 public record StreamEnd(long number, boolean sealed, long wallMillis, List<Mark> marks) {
   public static StreamEnd of(Series<StreamSegment> stream) throws IOException {
     long last = stream.last();
+    try {
+      return at(stream, last);
+    } catch (BadArchive fault) {
+      if (stream.last() <= last) {
+        throw fault;
+      }
+      return of(stream); // The stream has grown meanwhile, so its old end may have been pruned.
+    }
+  }
+
+  private static StreamEnd at(Series<StreamSegment> stream, long last) throws IOException {
     StreamSegment segment = last == 0 ? StreamSegment.EMPTY : stream.get(last);
     boolean sealed = segment.seal();
     if (sealed && --last > 0) {

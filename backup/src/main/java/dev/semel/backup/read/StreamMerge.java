@@ -1,9 +1,10 @@
 package dev.semel.backup.read;
 
 import dev.semel.backup.layout.ArchivedHistory;
-import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamSegment.Run;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -12,7 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +57,27 @@ final class StreamMerge {
 
   /** Adds a stream's segments, from the first that has an entry which is wanted. */
   void add(int node, long first, long last) throws IOException {
-    Predicate<Mark> wanted =
-        mark -> isOpen(mark.group()) && mark.lastOp() > reachedOps[mark.group()];
-    long start =
-        history.stream(node).search(first, last, it -> it.marks().stream().anyMatch(wanted));
+    long start = firstWanted(node, first, last);
     advance(node, start, new ReadAhead(history.stream(node), start, last, readers));
+  }
+
+  private long firstWanted(int node, long first, long last) throws IOException {
+    try {
+      return history.stream(node).search(first, last, this::isWanted);
+    } catch (BadArchive fault) {
+      // Pruning may have gone on. As in any search, an unwanted segment rules out all before it.
+      long kept = history.keptStreams().getOrDefault(node, Span.EMPTY).first();
+      if (kept <= first || isWanted(history.stream(node).get(kept))) {
+        throw fault;
+      }
+      return firstWanted(node, kept, last);
+    }
+  }
+
+  /** Whether the stream has a wanted entry up to the end of this segment. */
+  private boolean isWanted(StreamSegment segment) {
+    return segment.marks().stream()
+        .anyMatch(mark -> isOpen(mark.group()) && mark.lastOp() > reachedOps[mark.group()]);
   }
 
   long[] reachedOps() {

@@ -248,12 +248,12 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    deleteAll(List.of(name));
+    deleteAll("", List.of(name));
   }
 
   /** One node deletes what all have written, so it cannot wait for each round trip. */
   @Override
-  public void deleteAll(List<String> names) throws IOException {
+  public void deleteAll(String folder, List<String> names) throws IOException {
     try {
       names.stream()
           .gather(

@@ -153,24 +153,32 @@ public final class FolderStore implements ObjectStore {
     Folders.sync(root);
   }
 
-  /** Also deletes the unfinished writes beside these objects, which may hold the same data. */
+  /**
+   * Also deletes the folder's unfinished writes, which may hold the same data. It does so with no
+   * names too, since one may have been too young when the last object went, or have had none beside
+   * it.
+   */
   @Override
-  public void deleteAll(List<String> names) throws IOException {
-    ObjectStore.super.deleteAll(names);
-    for (Path folder :
-        names.stream().map(it -> root.resolve(it).resolveSibling("")).distinct().toList()) {
-      try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, TEMPORARY + "*")) {
-        // The deletions have just set the folder's time, by the same clock as its files'.
-        Instant limit = Files.getLastModifiedTime(folder).toInstant().minus(LONGEST_WRITE);
-        for (Path file : unfinished) {
-          if (Files.getLastModifiedTime(file).toInstant().isBefore(limit)) {
-            delete(root.relativize(file).toString());
-          }
+  public void deleteAll(String folder, List<String> names) throws IOException {
+    ObjectStore.super.deleteAll(folder, names);
+    Path path = root.resolve(folder);
+    try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(path, TEMPORARY + "*")) {
+      for (Path file : unfinished) {
+        if (Files.getLastModifiedTime(file)
+            .toInstant()
+            .isBefore(nowIn(path).minus(LONGEST_WRITE))) {
+          delete(root.relativize(file).toString());
         }
-      } catch (NoSuchFileException gone) {
-        // The folder went with its last object, or a write has just ended.
       }
+    } catch (NoSuchFileException gone) {
+      // The folder went with its last object, or a write has just ended.
     }
+  }
+
+  /** The time by the clock that dates a folder's files, which on NFS is the server's. */
+  private static Instant nowIn(Path folder) throws IOException {
+    Files.delete(Files.createFile(folder.resolve(TEMPORARY + UUID.randomUUID())));
+    return Files.getLastModifiedTime(folder).toInstant();
   }
 
   @Override

@@ -44,8 +44,8 @@ public interface ObjectStore {
   /** Does nothing if there is no such object. */
   void delete(String name) throws IOException;
 
-  /** In any order. */
-  default void deleteAll(List<String> names) throws IOException {
+  /** Deletes these objects in any order, and whatever failed writes have left in the folder. */
+  default void deleteAll(String folder, List<String> names) throws IOException {
     for (String name : names) {
       delete(name);
     }

@@ -88,8 +88,8 @@ public final class Vault {
     store.delete(name);
   }
 
-  public void deleteAll(List<String> names) throws IOException {
-    store.deleteAll(names);
+  public void deleteAll(String folder, List<String> names) throws IOException {
+    store.deleteAll(folder, names);
   }
 
   /** See {@link ArchiveKey#digest}. */

@@ -112,7 +112,7 @@ public final class Verification {
         faultOf(new Check(ends, _ -> true)).ifPresent(faults);
       }
       checks.addFirst(
-          new Check(() -> reader.replay(afterOps, afterHashes, throughOps, _ -> {}), _ -> true));
+          new Check(() -> replay(reader, afterOps, afterHashes, throughOps), _ -> true));
       Stream<Check> all = checks.stream();
       long count = checks.size();
       for (int node : onlyLatest ? Set.<Integer>of() : reader.streamEnds().keySet()) {
@@ -136,10 +136,49 @@ public final class Verification {
                 done.incrementAndGet();
                 fault.ifPresent(faults);
               });
+      closeExpiredGaps(manifest);
     } catch (BadArchive fault) {
       faults.accept(String.valueOf(fault.getMessage()));
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
+    }
+  }
+
+  /** After an outage, one pruning may reach as far as the checkpoints that this begins with. */
+  private void replay(HistoryReader reader, long[] afterOps, long[] afterHashes, long[] throughOps)
+      throws IOException {
+    try {
+      reader.replay(afterOps, afterHashes, throughOps, _ -> {});
+    } catch (BadArchive fault) {
+      HistoryReader now = new HistoryReader(history);
+      if (now.manifest().number() == reader.manifest().number()) {
+        throw fault;
+      }
+      for (int group = 0; group < afterOps.length; group++) {
+        ArchivedCheckpoint first = now.firstCheckpoint(group);
+        if (first.op() > afterOps[group]) {
+          afterOps[group] = first.op();
+          afterHashes[group] = first.checkpoint().hash();
+        }
+      }
+      now.replay(afterOps, afterHashes, throughOps, _ -> {});
+    }
+  }
+
+  /** Entries that were pruned before they could be read are no gap. */
+  private void closeExpiredGaps(HistoryManifest begun) throws IOException {
+    HistoryManifest now = history.manifests().latest();
+    for (int each = 0; now != null && each < begun.checkpoints().size(); each++) {
+      int group = each;
+      long first = now.checkpoints().get(group).first();
+      if (first > begun.checkpoints().get(group).first()) {
+        Read read =
+            () -> {
+              ArchivedCheckpoint kept = history.checkpoints(group).series().get(first);
+              gaps.add(group, 0, kept.op(), kept.wallMillis());
+            };
+        var _ = faultOf(new Check(read, _ -> false)); // Only the checks before report faults.
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import dev.semel.http.server.ServerOptions;
 import dev.semel.processes.LocalCluster;
 import dev.semel.receiver.Outcome;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.config.FreePorts;
 import dev.semel.server.fixtures.FencedService;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -35,14 +36,15 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Another team's first day: build the archive, build an application of their own against its Maven
- * artifacts, run it on the unpacked archive, and lose a primary with charges in flight.
+ * Another team's first day: clone the repository, build the archive, run the demo from both, and
+ * use the archive's libraries in projects of their own.
  */
 @Tag("external")
 class ArchiveTest {
@@ -55,6 +57,13 @@ class ArchiveTest {
       loops = 1
       applications = ["../tickets/target/tickets.jar"]
       settings.tickets.price-cents = 1900
+      settings.outbox.destinations = "shop"
+
+      [destinations.shop]
+      kind = "fenced"
+      url = "SHOP"
+      http = "1.1"
+      headers.authorization = "Bearer ${env:TOKEN}"
 
       [destinations.payments]
       kind = "fenced"
@@ -67,6 +76,10 @@ class ArchiveTest {
       headers.authorization = "Bearer ${env:TOKEN}"
       """;
 
+  @TempDir static Path built;
+  private static Path home;
+  private static String clonesDemo;
+
   @TempDir Path folder;
   private final List<AutoCloseable> running = new ArrayList<>();
   private final List<String> actions = new CopyOnWriteArrayList<>();
@@ -74,6 +87,28 @@ class ArchiveTest {
 
   /** While set, the service acts on effects but never answers them. */
   private volatile boolean losingAnswers = true;
+
+  /** The clone is gone before any test runs, so the archive cannot depend on it. */
+  @BeforeAll
+  @Timeout(900)
+  static void cloneAndPackage() throws Exception {
+    // The work tree is committed afresh, so that this tests changes that are not committed yet.
+    String cloneWorkTree =
+        """
+        git init -q --bare origin.git
+        git --git-dir=origin.git --work-tree="$0" add --all
+        git --git-dir=origin.git --work-tree="$0" -c user.name=test -c user.email=test@example.com \\
+          commit -q --no-gpg-sign -m test
+        git clone -q "file://$PWD/origin.git" clone
+        """;
+    Program.run(built, "bash", "-ec", cloneWorkTree, Program.CHECKOUT);
+    Program.run(built, built.resolve("clone/bin/package"));
+    clonesDemo = Program.run(built, built.resolve("clone/bin/larkfield"), "demo");
+    home = Files.createDirectory(built.resolve("a folder with spaces and an é"));
+    String unpack = "tar -xf clone/dist/semel-*.tar.gz -C \"$0\" --strip-components=1";
+    Program.run(built, "bash", "-c", unpack, home);
+    Program.run(built, "rm", "-rf", "clone", "origin.git");
+  }
 
   @AfterEach
   void stop() throws Exception {
@@ -83,19 +118,65 @@ class ArchiveTest {
   }
 
   @Test
+  @Timeout(300)
+  void theDemoSettlesOrdersFromACloneAndFromTheArchive() throws Exception {
+    String archivesDemo = Program.run(folder, home.resolve("bin/larkfield"), "demo");
+
+    assertThat(List.of(clonesDemo, archivesDemo))
+        .allSatisfy(output -> assertThat(output).containsPattern("Audit +clean"));
+  }
+
+  @Test
+  void holdsItsManualAndItsLibrariesSources() throws Exception {
+    assertThat(deadLinks()).isEmpty();
+    for (String artifact : List.of("api", "base", "http", "testkit", "client", "receiver")) {
+      assertThat(home.resolve("maven/dev/semel/semel-" + artifact))
+          .isDirectoryRecursivelyContaining("glob:**-sources.jar");
+    }
+    for (String artifact : List.of("api", "testkit", "client", "receiver")) {
+      assertThat(home.resolve("maven/dev/semel/semel-" + artifact))
+          .isDirectoryRecursivelyContaining("glob:**-javadoc.jar");
+    }
+  }
+
+  /** {@link TypeScriptTutorialTest} runs such a build against a cluster. */
+  @Test
+  @Timeout(300)
+  void anNpmProjectBuildsWithItsTarball() throws Exception {
+    String build =
+        """
+        cp "$0"/examples/typescript/* .
+        npm install --no-audit "$0"/npm/semel-sdk-*.tgz
+        npx tsc
+        node --input-type=module -e 'import { Client } from "@semel/sdk"; console.log(Client)'
+        """;
+
+    assertThat(Program.run(folder, "bash", "-ec", build, home)).contains("class Client");
+    assertThat(folder.resolve("node_modules/@semel/sdk/LICENSE")).exists();
+  }
+
+  @Test
   @Timeout(600)
-  void anApplicationBuiltElsewhereSettlesThroughAFailOver() throws Exception {
-    Path home = buildAndUnpackArchive();
-    assertThat(deadLinks(home)).isEmpty();
-    buildApplication(home);
+  void projectsBuiltElsewhereWorkAndSettleThroughAFailOver() throws Exception {
+    assertThat(maven(home.resolve("examples/tickets"), "package"))
+        .contains("Tests run: 2, Failures: 0");
 
     // Only its cluster file and its view from outside are used: the nodes are the archive's.
     LocalCluster cluster = new LocalCluster(folder.resolve("run"), Semel.class, List.of());
-    cluster.configure(SETTINGS.replace("URL", startService()), 3);
-    List<Program> nodes =
-        List.of(node(home, cluster, 1), node(home, cluster, 2), node(home, cluster, 3));
+    int shopPort = FreePorts.next();
+    cluster.configure(
+        SETTINGS.replace("URL", startService()).replace("SHOP", "http://127.0.0.1:" + shopPort), 3);
+    List<Program> nodes = List.of(node(cluster, 1), node(cluster, 2), node(cluster, 3));
     Program.run(folder, home.resolve("bin/semel"), "init", "--config", cluster.config());
     cluster.await(ClusterStatus::healthy);
+    assertThat(
+            maven(
+                Path.of("src/test/consumer").toAbsolutePath(),
+                "test",
+                "-Dsemel.url=" + cluster.urls().getFirst(),
+                "-Dshop.port=" + shopPort,
+                "-Dshop.token=" + FencedService.TOKEN))
+        .contains("Tests run: 1, Failures: 0");
     SemelClient client = keep(Requests.client(cluster.urls()));
 
     List<Call> purchases = IntStream.range(0, SEATS).mapToObj(ArchiveTest::purchase).toList();
@@ -121,25 +202,7 @@ class ArchiveTest {
     assertThat(actions).containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  /** From a copy, since the build that runs this test is using the checkout's own output. */
-  private Path buildAndUnpackArchive() throws Exception {
-    Path copy = Files.createDirectory(folder.resolve("checkout"));
-    String copySources =
-        "tar -C \"$0\" --exclude={.git,target,dist,node_modules,semel-data} -c . | tar -C \"$1\" -x";
-    Program.run(folder, "bash", "-o", "pipefail", "-c", copySources, Program.CHECKOUT, copy);
-    Program.run(folder, copy.resolve("bin/package"));
-    Path home = Files.createDirectory(folder.resolve("a folder with spaces and an é"));
-    String unpack = "tar -xf checkout/dist/semel-*.tar.gz -C \"$0\" --strip-components=1";
-    Program.run(folder, "bash", "-c", unpack, home);
-    Program.run(folder, "rm", "-r", copy);
-    for (String artifact : List.of("api", "base", "http", "testkit", "client", "receiver")) {
-      assertThat(home.resolve("maven/dev/semel/semel-" + artifact))
-          .isDirectoryRecursivelyContaining("glob:**-sources.jar");
-    }
-    return home;
-  }
-
-  private static List<String> deadLinks(Path home) throws IOException {
+  private static List<String> deadLinks() throws IOException {
     assertThat(home.resolve("README.md")).exists();
     Pattern link = Pattern.compile("]\\((?!https?:)([^)#]+)");
     List<String> dead = new ArrayList<>();
@@ -155,28 +218,25 @@ class ArchiveTest {
   }
 
   /** With a local repository of its own, which shares the user's downloads but not their Semel. */
-  private void buildApplication(Path home) throws Exception {
-    Path project = folder.resolve("tickets");
-    Program.run(folder, "cp", "-r", home.resolve("examples/tickets"), project);
-    Path repository = Files.createDirectory(folder.resolve("repository"));
+  private String maven(Path sources, String... arguments) throws Exception {
+    Program.run(folder, "cp", "-r", sources, folder);
+    Path repository = Files.createTempDirectory(folder, "repository");
     try (Stream<Path> groups = Files.list(Path.of(System.getProperty("localRepository")))) {
       for (Path group : groups.filter(path -> !path.endsWith("dev")).toList()) {
         Files.createSymbolicLink(repository.resolve(group.getFileName()), group);
       }
     }
+    Stream<String> maven =
+        Stream.of("mvn", "-B", "-Dsemel.home=" + home, "-Dmaven.repo.local=" + repository);
     String output =
         Program.run(
-            project,
-            "mvn",
-            "-B",
-            "package",
-            "-Dsemel.home=" + home,
-            "-Dmaven.repo.local=" + repository);
-    assertThat(output).contains("Tests run: 2, Failures: 0");
+            folder.resolve(sources.getFileName()),
+            Stream.concat(maven, Stream.of(arguments)).toArray());
     Program.run(folder, "find", repository, "-maxdepth", "1", "-type", "l", "-delete");
+    return output;
   }
 
-  private Program node(Path home, LocalCluster cluster, int id) throws IOException {
+  private Program node(LocalCluster cluster, int id) throws IOException {
     return keep(
         new Program(
             folder,

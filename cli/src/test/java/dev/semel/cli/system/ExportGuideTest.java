@@ -41,8 +41,9 @@ class ExportGuideTest {
             .results()
             .map(it -> it.group(1))
             .toList();
-    Files.writeString(folder.resolve("schema.sql"), blocks.get(0));
-    Files.writeString(folder.resolve("unpaid.sql"), blocks.get(3));
+    Files.copy(
+        Program.CHECKOUT.resolve("examples/postgres/schema.sql"), folder.resolve("schema.sql"));
+    Files.writeString(folder.resolve("unpaid.sql"), blocks.get(2));
     String keep =
         "export -p | grep ' PG' > new.env; mv new.env pg.env; until [ -e done ]; do sleep 0.1; done";
     try (LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
@@ -61,7 +62,7 @@ class ExportGuideTest {
         cluster.configure("groups = 4\nloops = 1", 3).startAll();
         eventually(() -> assertThat(folder.resolve("pg.env")).as(postgres.output()).exists());
         run("psql -Xq -v ON_ERROR_STOP=1 -f schema.sql");
-        follow(cluster, blocks.get(1), blocks.get(2), unfitText);
+        follow(cluster, blocks.get(0), blocks.get(1), unfitText);
       } finally {
         Files.createFile(folder.resolve("done"));
         postgres.awaitSuccess();

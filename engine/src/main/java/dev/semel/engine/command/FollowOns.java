@@ -1,5 +1,7 @@
 package dev.semel.engine.command;
 
+import dev.semel.api.ReservedNames;
+import dev.semel.app.Decision;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
@@ -59,6 +61,21 @@ record FollowOns(
 
   boolean mayNamesDiffer() {
     return !stableNames && earliestMillis() != 0;
+  }
+
+  /**
+   * The chain from which the run draws its keys. A signal, a saga or a workflow goes on in
+   * whichever chain comes last, and the clock decides which time a schedule's next run stands for.
+   * So the lost history may have given these calls other keys, or their keys to other calls. A
+   * forked chain's keys are not trusted to recur. Without stable names none is, and the keys are
+   * best left the same.
+   */
+  Lineage chainFor(Decision<RowRef> decision, Lineage chain) {
+    boolean mayHaveMoved =
+        stableNames
+            && earliestMillis() != 0
+            && decision.records().stream().anyMatch(it -> ReservedNames.dependsOnTiming(it.name()));
+    return mayHaveMoved ? chain.with(true, chain.earlier(), chain.call()) : chain;
   }
 
   /** The earliest wall time at which a lost history can have made this run, or 0 if none has. */

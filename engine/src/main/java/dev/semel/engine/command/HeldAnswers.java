@@ -23,6 +23,7 @@ record HeldAnswers(Outbox outbox) {
     if (!(outcome instanceof Slot slot)
         || chain == null
         || slot.answer().body().length > LARGEST_BODY_BYTES
+        || !outbox.slotsOf(slot.destination()).mayHold()
         || !chain.tryHold(new LiveChain.Held(slot.destination(), slot.sequence()), join)) {
       return false;
     }

@@ -224,8 +224,9 @@ final class Runner {
     TimerRoots roots =
         decision.timers().isEmpty() ? TimerRoots.BY_COMMAND : TimerRoots.of(log, clock);
     boolean followsOutcome = run.parent() != null;
+    FollowOns twin = run.followOns();
+    Lineage own = twin == null ? chain : twin.chainFor(decision, chain);
     run.drawWith(
-        new ActionKeys(
-            pending, outbox, roots, run.appKey(), chain, live, followsOutcome, decision));
+        new ActionKeys(pending, outbox, roots, run.appKey(), own, live, followsOutcome, decision));
   }
 }

@@ -87,6 +87,7 @@ final class HistoryStart {
     boolean exact = cut.exact() && complete;
     Map<String, String> addresses = ledger.destinations().addresses();
     int count = restored.destinations().size();
+    boolean wentBack = hasGoneBack();
     for (int number = 1; number <= count; number++) {
       AppliedDestination destination = restored.destinations().get(number - 1);
       DestinationRecord record = forgetReceiverIfFinished(number, destination);
@@ -115,7 +116,7 @@ final class HistoryStart {
           record.kind() == DestinationKind.FENCED
               && record.restore().isPending()
               && !record.isRetired();
-      if (unasked) {
+      if (unasked || (wentBack && record.kind() == DestinationKind.FENCED && !record.isRetired())) {
         entry().uncertainAbove(number, 0);
       }
       retire(
@@ -154,6 +155,16 @@ final class HistoryStart {
     entry().groupField(GroupField.ATTACHMENT, cut.attachment().encode());
     cut.obsoleteRows().forEach(key -> entry().delete(key, Row.PERMANENT));
     seal();
+  }
+
+  /**
+   * Whether a receiver has shown that this log went back while it issued sequences. It may then
+   * have issued some of them twice, at any receiver, and nothing says from where on.
+   */
+  private boolean hasGoneBack() {
+    return restored.destinations().stream()
+        .map(AppliedDestination::record)
+        .anyMatch(it -> !it.isRetired() && it.holds().asksForIncompleteRestore());
   }
 
   /**

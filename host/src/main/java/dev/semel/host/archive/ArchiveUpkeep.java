@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveUpkeep {
   private static final int UPLOADS_AT_ONCE = 2;
 
+  /** Calls wait for a bridge, whose upload is dozens of requests, one after another. */
+  private static final int BRIDGES_AT_ONCE = 8;
+
   /** Each group has this many checkpoints in a retention, so that little older data is kept. */
   private static final int CHECKPOINTS_A_RETENTION = 8;
 
@@ -180,8 +183,11 @@ final class ArchiveUpkeep {
 
   /** What replaces borrowed parts is a whole group, so it leaves room for what calls wait for. */
   private boolean hasRoomFor(Candidate candidate) {
+    if (candidate.neededOp() >= 0) {
+      return uploading.size() < BRIDGES_AT_ONCE;
+    }
     Latest last = latest.get(candidate.group());
-    boolean isWhole = candidate.neededOp() < 0 && last != null && last.borrows();
+    boolean isWhole = last != null && last.borrows();
     return uploading.size() < (isWhole ? 1 : UPLOADS_AT_ONCE);
   }
 

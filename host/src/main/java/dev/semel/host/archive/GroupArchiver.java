@@ -394,7 +394,11 @@ public final class GroupArchiver {
       return null;
     }
     ArchiveProgress progress = progress();
-    if (behindSinceNanos < 0 || progress.archivedOp() >= behindOp) {
+    KnownArchive known = known();
+    // Progress names no op early in a view, when the wait may be one that another primary has
+    // ended.
+    long archivedOp = known == null || progress.forked() ? -1 : known.of(group).op();
+    if (behindSinceNanos < 0 || archivedOp >= behindOp) {
       behindOp = Math.min(engine.decidedOp(), log.commit());
       behindSinceNanos = tasks.nanos();
     }

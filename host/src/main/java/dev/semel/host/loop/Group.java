@@ -89,6 +89,9 @@ public final class Group
 
   private int installsInRow;
 
+  /** Where the log ended when the present snapshot began to be fetched. */
+  private long fetchedAtOp;
+
   /**
    * The group's members when this node dropped its replica; null if it never did, or holds one
    * again.
@@ -326,6 +329,7 @@ public final class Group
       if (held == null || held.replica.log().lastOp() != installedOp) {
         installsInRow = 0;
       }
+      fetchedAtOp = held == null ? 0 : held.replica.log().lastOp();
       receiver = snapshots.fetch(this, executor, source, urgent);
       if (receiver != null) {
         executor.wake();
@@ -341,7 +345,9 @@ public final class Group
       // in those epochs along with its replica.
       return !replacingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
     }
-    return held.replica.canInstall(checkpoint);
+    // A log that grows is being served. The advice was then an old one, which had queued with the
+    // entries while the last snapshot overtook them.
+    return held.replica.log().lastOp() <= fetchedAtOp && held.replica.canInstall(checkpoint);
   }
 
   @Override

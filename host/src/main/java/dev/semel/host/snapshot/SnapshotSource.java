@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one group's snapshots. */
@@ -33,6 +34,8 @@ public final class SnapshotSource {
   private static final int CHUNK_SIZE_RANGE = 16;
 
   private record Sent(Chunk chunk, long nanos) {}
+
+  private record Finished(long op, long askedNanos) {}
 
   /** The group whose snapshots these are. */
   public interface Owner {
@@ -52,6 +55,12 @@ public final class SnapshotSource {
   private final Function<Boolean, StoreQueue> queueByUrgency;
   private final HostSettings settings;
   private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
+
+  /**
+   * Transfers that were sent whole, and then replaced. Their receivers may have installed them and
+   * asked again on old advice, so they still need the entries that follow.
+   */
+  private final Map<Member, Finished> replaced = new LinkedHashMap<>();
 
   SnapshotSource(
       Owner group,
@@ -79,6 +88,9 @@ public final class SnapshotSource {
     if (transfer == null || !known) {
       if (transfer != null) {
         transfer.close();
+        if (transfer.isSent && !transfer.first.filesOnly()) {
+          replaced.put(from, new Finished(transfer.op, transfer.askedNanos));
+        }
       }
       transfer = new Transfer(from, request);
       transfers.put(from, transfer);
@@ -92,9 +104,9 @@ public final class SnapshotSource {
    * are ignored, because their entries have already left memory.
    */
   public long oldestOp(long baseOp) {
-    return transfers.values().stream()
-        .filter(transfer -> !transfer.first.filesOnly())
-        .mapToLong(transfer -> transfer.op)
+    return LongStream.concat(
+            transfers.values().stream().filter(it -> !it.first.filesOnly()).mapToLong(it -> it.op),
+            replaced.values().stream().mapToLong(Finished::op))
         .filter(op -> op >= baseOp)
         .min()
         .orElse(Long.MAX_VALUE);
@@ -107,6 +119,10 @@ public final class SnapshotSource {
       Predicate<Transfer> over = it -> it.askedNanos < idleSince || group.hasCaughtUp(it.receiver);
       transfers.values().stream().filter(over).forEach(Transfer::close);
       transfers.values().removeIf(over);
+      replaced
+          .entrySet()
+          .removeIf(
+              it -> it.getValue().askedNanos() < idleSince || !transfers.containsKey(it.getKey()));
     }
   }
 
@@ -146,6 +162,9 @@ public final class SnapshotSource {
     private @Nullable Chunk ahead;
 
     private boolean closed;
+
+    /** Whether the last chunk has left. */
+    private boolean isSent;
 
     Transfer(Member receiver, GetChunk first) {
       this.receiver = receiver;
@@ -240,7 +259,8 @@ public final class SnapshotSource {
       sent.add(new Sent(next, executor.nanos()));
       sentBytes += next.bytes().length;
       sender.accept(receiver, next);
-      if (!next.isLast()) {
+      isSent = next.isLast();
+      if (!isSent) {
         read(next.index() + 1);
       }
     }

@@ -188,7 +188,7 @@ public record ArchiveStatus(
                 case DETACHED ->
                     url == null
                         ? ""
-                        : "%d groups are detached from the archive; run `semel backup attach`";
+                        : "%d groups are detached from the archive; run `semel backup attach`, but if they were forked, first restart the nodes with a new, empty archive as backup.url";
                 case HELD ->
                     "the effects of %d groups wait for the archive, or for `semel backup detach`";
                 case ELSEWHERE ->

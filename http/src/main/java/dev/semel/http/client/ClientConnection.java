@@ -20,7 +20,7 @@ interface ClientConnection {
   boolean isStale();
 
   /** A request has begun to wait beside it, which must not make it stale so soon. */
-  default void onHeld() {}
+  void onHeld();
 
   /** Takes no more requests, and closes once the open ones have ended. */
   void retire();
@@ -52,6 +52,9 @@ interface ClientConnection {
 
     /** It is about to be retired because its requests fail, which may happen to the next too. */
     void onSpoilt();
+
+    /** It has opened and is closing, unused since a request began to wait for it. */
+    void onAwaitedInVain(ClientConnection connection);
 
     /** It has closed, or never opened. Comes before its requests fail. */
     void onClosed(ClientConnection connection, String why);

@@ -80,7 +80,8 @@ final class HeldRequests {
         owner.takeBack(it.exchange);
       } else if (nowNanos - it.endNanos >= 0) {
         owner.takeBack(it.connection);
-        it.exchange.endLate();
+        it.exchange.endUnwritten(
+            Kind.LATE, "its sender was not confirmed in time to use a new connection");
       } else {
         held.add(it);
         alarm.cover(it.endNanos);

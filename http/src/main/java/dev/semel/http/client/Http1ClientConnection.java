@@ -348,6 +348,8 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     }
     if (open != null && !answered) {
       pool.onUnanswered(this);
+    } else if (wasHeld) {
+      pool.onAwaitedInVain(this);
     }
     pool.onClosed(this, why);
     if (open != null && answered) {

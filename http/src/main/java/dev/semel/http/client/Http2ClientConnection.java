@@ -71,6 +71,9 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   /** It takes no more requests, and closes when the open ones end. */
   private boolean draining;
 
+  /** Whether a request has waited for it to open, or beside it, since it was last used. */
+  private boolean wasAwaited;
+
   private boolean closed;
 
   /** What the present turn has read. */
@@ -120,6 +123,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     }
     // A connection that allows no streams from the start has not opened yet, as the pool sees it.
     if (hasRoom()) {
+      wasAwaited |= !opened;
       opened = true;
       pool.onRoom(this);
     } else if (opened && maxStreams == 0) {
@@ -159,6 +163,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   @Override
+  public void onHeld() {
+    wasAwaited = true;
+  }
+
+  @Override
   public boolean isRetired() {
     return draining;
   }
@@ -172,6 +181,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   /** Writes the queue's first requests. Those with deadlines share no write with others. */
   @Override
   public void send(Queue<Exchange> queue) {
+    wasAwaited = false;
     if (queue.element().hasDeadline()) {
       sendInTime(queue);
     } else {
@@ -481,6 +491,8 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     }
     if (!open.isEmpty()) {
       pool.onUnanswered(this);
+    } else if (wasAwaited) {
+      pool.onAwaitedInVain(this);
     }
     pool.onClosed(this, why);
     for (Exchange exchange : open) {

@@ -483,6 +483,13 @@ public final class HttpClient implements AutoCloseable {
       pause();
     }
 
+    /** The request has not failed, so nothing else slows it or blames the address. */
+    @Override
+    public void onAwaitedInVain(ClientConnection connection) {
+      addresses.onUnanswered(connection);
+      pause();
+    }
+
     @Override
     public void onClosed(ClientConnection connection, String why) {
       candidates.removeIf(connection::equals);

@@ -3,8 +3,10 @@ package dev.semel.http.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
@@ -15,16 +17,21 @@ import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -37,9 +44,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AddressesTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final byte[] EMPTY_SETTINGS = {0, 0, 0, 4, 0, 0, 0, 0, 0};
+  private static final byte[] SETTINGS_AND_GO_AWAY =
+      HexFormat.of().parseHex("000000040000000000" + "000008070000000000" + "0000000000000000");
 
   private final EventLoopGroup loops = Transport.loops("test", 2);
   private final Semaphore lookUps = new Semaphore(0);
+  private final BlockingQueue<Runnable> holds = new LinkedBlockingQueue<>();
+  private final AtomicInteger accepted = new AtomicInteger();
+  private volatile long closedNanos = System.nanoTime();
   private volatile List<InetSocketAddress> listed = List.of();
 
   @AfterEach
@@ -136,6 +149,50 @@ class AddressesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void anAddressThatClosesWhileARequestIsHeldIsLeft(boolean http2) throws Exception {
+    try (ServerSocket closing = new ServerSocket(0, 50, ANY_PORT.getAddress());
+        ServerSocket other = new ServerSocket(0, 50, ANY_PORT.getAddress())) {
+      new Thread(() -> closeAtEveryHold(closing, http2)).start();
+      listed =
+          List.of(
+              (InetSocketAddress) closing.getLocalSocketAddress(),
+              (InetSocketAddress) other.getLocalSocketAddress());
+
+      var unused = sendHeld(client(http2), 30_000);
+
+      other.setSoTimeout(15_000);
+      assertThatCode(() -> other.accept().close()).doesNotThrowAnyException();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatClosesWhileARequestIsHeldIsNotFloodedWithConnections(boolean http2)
+      throws Exception {
+    try (ServerSocket closing = new ServerSocket(0, 50, ANY_PORT.getAddress())) {
+      new Thread(() -> closeAtEveryHold(closing, http2)).start();
+      listed = List.of((InetSocketAddress) closing.getLocalSocketAddress());
+
+      assertThat(sendHeld(client(http2), 4000).get().maybeSent()).isFalse();
+
+      assertThat(accepted.get()).isBetween(1, 20);
+    }
+  }
+
+  @Test
+  void anAddressThatGoesAwayAtOnceIsLeftAfterFewConnections() throws Exception {
+    try (ServerSocket draining = new ServerSocket(0, 50, ANY_PORT.getAddress())) {
+      new Thread(() -> goAwayAtOnce(draining)).start();
+      listed = List.of((InetSocketAddress) draining.getLocalSocketAddress(), answering(200));
+
+      assertThat(get(client(true), "/").get().status()).isEqualTo(200);
+
+      assertThat(accepted.get()).isBetween(1, 20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aLateFailureAtAnAddressThatWasLeftMovesNothing(boolean http2) throws Exception {
     CompletableFuture<Responder> held = new CompletableFuture<>();
     HttpHandler down =
@@ -165,15 +222,77 @@ class AddressesTest {
   }
 
   private static void dropEveryRequest(ServerSocket listener, boolean http2) {
-    byte[] emptySettings = {0, 0, 0, 4, 0, 0, 0, 0, 0};
     while (!listener.isClosed()) {
       try (Socket socket = listener.accept()) {
-        socket.getOutputStream().write(http2 ? emptySettings : new byte[0]);
+        socket.getOutputStream().write(http2 ? EMPTY_SETTINGS : new byte[0]);
         new Scanner(socket.getInputStream(), ISO_8859_1).findWithinHorizon("service.test", 0);
       } catch (IOException closed) {
         // The test has ended.
       }
     }
+  }
+
+  /** It leaves the closing to its client, which would otherwise see that before the settings. */
+  private void goAwayAtOnce(ServerSocket listener) {
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        accepted.incrementAndGet();
+        socket.getOutputStream().write(SETTINGS_AND_GO_AWAY);
+        socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException closed) {
+        // The test has ended.
+      }
+    }
+  }
+
+  private void closeAtEveryHold(ServerSocket listener, boolean http2) {
+    while (!listener.isClosed()) {
+      Runnable again;
+      try (Socket socket = listener.accept()) {
+        accepted.incrementAndGet();
+        socket.getOutputStream().write(http2 ? EMPTY_SETTINGS : new byte[0]);
+        again = holds.poll(10, SECONDS);
+      } catch (IOException | InterruptedException ended) {
+        return;
+      }
+      closedNanos = System.nanoTime();
+      if (again != null) {
+        again.run();
+      }
+    }
+  }
+
+  /** Sends a request that is held beside each connection until the server has closed that one. */
+  private CompletableFuture<HttpFailure> sendHeld(HttpClient client, long timeoutMillis) {
+    CompletableFuture<HttpFailure> ended = new CompletableFuture<>();
+    client.send(
+        new Exchange("GET", "/", new byte[0], timeoutMillis, () -> false) {
+          private long heldBesideNanos;
+
+          @Override
+          protected boolean mayUse(long openedNanos, Runnable again) {
+            boolean isClosed = closedNanos - openedNanos > 0;
+            if (!isClosed && openedNanos != heldBesideNanos) {
+              heldBesideNanos = openedNanos;
+              holds.add(again);
+            }
+            return isClosed;
+          }
+
+          @Override
+          protected void writeFields(FieldWriter out) {}
+
+          @Override
+          public void onResponse(HttpResponse response) {
+            ended.completeExceptionally(new AssertionError("it was answered"));
+          }
+
+          @Override
+          public void onFailure(HttpFailure failure) {
+            ended.complete(failure);
+          }
+        });
+    return ended;
   }
 
   private HttpClient client(boolean http2) {

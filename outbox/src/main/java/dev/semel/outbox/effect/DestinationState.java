@@ -219,11 +219,15 @@ public final class DestinationState {
 
   /**
    * Halts because the receiver knows of calls that this log lacks, and holds the other
-   * destinations.
+   * destinations. The advice marks the alarm for {@link Holds#asksForIncompleteRestore}.
    */
-  public void haltForRollback(String why) {
+  public void haltForRollback(String sign) {
     if (!record.halted()) {
-      halt(why);
+      halt(
+          sign
+              + (record.isRetired()
+                  ? "; the archive was incomplete, so restore this cluster again with --incomplete"
+                  : "; restore this cluster with --incomplete, or declare the destination under a new name"));
       onRollbackProved.run();
     }
   }

@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * <p>It fits one line of the cache, and has copies of what is needed without its row.
  */
 public final class Slot implements AnsweredCall {
+  enum Holder {
+    /** A handler's run has taken it. */
+    RUN,
+    /** It waits for the other outcomes of its join. */
+    JOIN
+  }
+
   public final SlotRun run;
   private final long sequence;
   private final long commandId;
@@ -28,11 +35,8 @@ public final class Slot implements AnsweredCall {
   @Nullable ServiceAnswer answer;
   long answeredNanos;
 
-  /** Whether a run has it. */
-  boolean isTaken;
-
-  /** Whether it is answered, and waits for the other outcomes of its join. */
-  boolean isHeld;
+  /** Null unless it is answered and has left the queue of those that wait for their handlers. */
+  @Nullable Holder holder;
 
   public Slot(
       SlotRun run,

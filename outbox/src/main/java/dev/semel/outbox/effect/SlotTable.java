@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.outbox.effect.Slot.Holder;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.primary.port.CallRun;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ public final class SlotTable {
   private int sending;
   private int taken;
   private int held;
+  private boolean mayHold = true;
 
   /** Runs are sent in order, so this tells a sent slot without a look at its run. */
   private long sentThrough;
@@ -156,16 +158,25 @@ public final class SlotTable {
     Invariant.check(taken == 0, "one handler runs at a time");
     Slot slot = waiting.poll();
     if (slot != null) {
-      slot.isTaken = true;
+      slot.holder = Holder.RUN;
       taken++;
     }
     return slot;
   }
 
+  /** Finding a held slot takes a visit to all, so none is held that would be promoted at once. */
+  public boolean mayHold() {
+    return mayHold;
+  }
+
+  public void setMayHold(boolean may) {
+    mayHold = may;
+  }
+
   /** Sets a taken slot aside, until {@link #takeHeld} or a promotion. */
   public void hold(Slot slot) {
     release(slot);
-    slot.isHeld = true;
+    slot.holder = Holder.JOIN;
     held++;
   }
 
@@ -175,17 +186,16 @@ public final class SlotTable {
     if (slot == null) {
       return null;
     }
-    Invariant.check(slot.isHeld, "an answer goes to one run");
-    slot.isHeld = false;
+    Invariant.check(slot.holder == Holder.JOIN, "an answer goes to one run");
     held--;
-    slot.isTaken = true;
+    slot.holder = Holder.RUN;
     taken++;
     return slot;
   }
 
   /** Whether a run has this slot, and it is still no whole effect. */
   public boolean isTaken(Slot slot) {
-    return slot.isTaken;
+    return slot.holder == Holder.RUN;
   }
 
   /** Drops a taken slot, and returns whether a client may wait for the command that it ends. */
@@ -195,8 +205,8 @@ public final class SlotTable {
   }
 
   private void release(Slot slot) {
-    Invariant.check(slot.isTaken, "only its run lets go of a slot");
-    slot.isTaken = false;
+    Invariant.check(slot.holder == Holder.RUN, "only its run lets go of a slot");
+    slot.holder = null;
     taken--;
   }
 
@@ -211,11 +221,11 @@ public final class SlotTable {
       sending--;
       remove(slot);
       requireNonNull(door).onSending(slot);
-    } else if (slot.isTaken) {
+    } else if (slot.holder == Holder.RUN) {
       close(slot);
       requireNonNull(door).onAnswered(slot, true);
-    } else if (slot.isHeld) {
-      slot.isHeld = false;
+    } else if (slot.holder == Holder.JOIN) {
+      slot.holder = null;
       held--;
       remove(slot);
       requireNonNull(door).onAnswered(slot, false);
@@ -253,7 +263,7 @@ public final class SlotTable {
 
   public void promoteHeld(Predicate<Slot> isPicked) {
     if (held > 0) {
-      promote(slot -> slot.isHeld && isPicked.test(slot));
+      promote(slot -> slot.holder == Holder.JOIN && isPicked.test(slot));
     }
   }
 

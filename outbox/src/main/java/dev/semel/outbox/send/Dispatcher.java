@@ -461,7 +461,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         || !disk.isShort()
         || memory.couldKeep(
             (long) calls * ServiceAnswer.MAX_BODY_BYTES,
-            hasUnrepeatableCalls() ? 0 : disk.forSpool());
+            atMostOnce || hasUnrepeatableCalls() ? 0 : disk.forSpool());
   }
 
   /** Takes answers back from the spool, for as long as they find memory. */

@@ -178,7 +178,7 @@ public final class FencedProtocol implements CallProtocol {
     if (roundAfterRejection > 0 && primaryLog.confirmedRound() >= roundAfterRejection) {
       roundAfterRejection = 0;
       destinationState.haltForRollback(
-          "the receiver knows a later view than this group's log does; if no restored cluster has taken over, restore this one with --incomplete, or declare the destination under a new name");
+          "the receiver knows a later view than this group's log does, so check first that no restored cluster has taken over");
     }
 
     boolean unreachable = destinationState.address().isUnreachable(nowNanos);

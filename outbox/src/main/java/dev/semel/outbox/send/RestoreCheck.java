@@ -203,12 +203,7 @@ final class RestoreCheck {
     if (!store.isEmpty() && !store.equals(reply.store())) {
       return Result.Alarm.OTHER_STORE.why();
     } else if (shown > destinationState.record().mostIssued(sequences.issued())) {
-      return UNKNOWN_EFFECTS
-          + ", up to sequence "
-          + shown
-          + (destinationState.record().isRetired()
-              ? "; the archive was incomplete, so restore this cluster again with --incomplete"
-              : "; restore this cluster with --incomplete, or declare the destination under a new name");
+      return UNKNOWN_EFFECTS + ", up to sequence " + shown;
     } else if (shown < Math.min(known.highest(), acknowledged())) {
       return "the receiver has lost effects that it took: its highest sequence is "
           + shown

@@ -20,6 +20,13 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Journal} on disk. One thread syncs a batch while the next one fills. After a failed
  * write or sync nothing is ever reported durable again, and new calls are turned away.
+ *
+ * <p>A journal that has lost anything that it synced refuses to open. To go on without its damaged
+ * end, delete the file {@code synced}; the sender then halts the destination if it misses an
+ * effect.
+ *
+ * <p>Back up a running journal from a snapshot of its volume, or copy it into an empty folder,
+ * {@code synced} first. A copy that a compaction has overtaken is whole or refuses to open.
  */
 public final class FileJournal implements Journal, Closeable {
   /**

@@ -80,7 +80,8 @@ public final class FencedHttp {
   /**
    * Does the work of {@link #read} and {@link #reply}, and also lets the sender batch its control
    * calls. Each call of the request goes to {@code receiver}, with the callback for its answer. A
-   * batch is answered as a whole, so no control call may wait for an action.
+   * batch is answered as a whole, so no control call may wait for an action. Use it with a {@code
+   * Receiver}, and not with a {@code JdbcReceiver}, whose fences do wait.
    */
   public void serve(
       String path,

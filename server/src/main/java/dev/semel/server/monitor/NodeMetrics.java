@@ -146,7 +146,7 @@ final class NodeMetrics implements MultiCollector {
             used.keyMapsPercent()),
         gauge(
             "groups_without_key_maps",
-            "Groups led here that look for every new key on the disk, for want of heap.",
+            "Groups led here that read the disk more, for want of heap for their key maps.",
             used.groupsWithoutMaps()),
         gauge("map_version", "The version of this node's cluster map.", now.mapVersion()),
         gauge(

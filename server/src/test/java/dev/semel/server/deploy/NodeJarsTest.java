@@ -29,11 +29,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJarsTest {
   /** Quotes a setting in a refusal, or in another error. */
@@ -99,6 +101,16 @@ class NodeJarsTest {
     applications.onCommitted(Deployment.NONE.next(List.of(jar), jars.listedSettings()));
     assertThat(jars.warnings()).isEmpty();
     assertThat(applications.withoutJars()).containsKey("outbox");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: refused-jars-hide-a-dropped-handler")
+  void aNodeThatRunsNoJarsStillNamesWhatTheNextOnesLack() throws IOException {
+    Jars.of(folder, Spinner.class);
+    NodeJars jars = start("['Spinner.jar']\nsettings.spinner.greting = 'hi'");
+    var keeper = new DeploymentKeeper(applications, jars, null, null, null, null, null);
+
+    assertThat(keeper.check(List.of(), JarSettings.NONE).dropped()).isNotEmpty();
   }
 
   @Test
@@ -256,6 +268,53 @@ class NodeJarsTest {
 
     assertThat(jars.load(List.of(JarFiles.describe(jar)), JarSettings.NONE)).containsKey("lazy");
     assertThat(System.clearProperty("lazy.thread")).isEqualTo("jar-preloader");
+  }
+
+  /** Its enum's initialiser opens the first gate, and waits for the second. */
+  public static final class Gated implements Application {
+    enum Depth {
+      SMALL;
+
+      static {
+        ((CompletableFuture<?>) System.getProperties().remove("gated.began")).complete(null);
+        var _ = ((CompletableFuture<?>) System.getProperties().get("gated.ends")).join();
+      }
+    }
+
+    record Bowl(Depth size) {}
+
+    @Override
+    public String name() {
+      return "gated";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      registry.query("bowl", (_, _) -> new Bowl(Depth.SMALL));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: hung-enum-stalls-a-loop")
+  void aRunIsLeftBehindSoonIfItAwaitsAnInitialiserThatHangsInThePreloader() throws IOException {
+    CompletableFuture<Void> began = new CompletableFuture<>();
+    CompletableFuture<Void> ends = new CompletableFuture<>();
+    System.getProperties().putAll(Map.of("gated.began", began, "gated.ends", ends));
+    CompletableFuture<Thread> leftBehind = new CompletableFuture<>();
+    try (Applications own = new Applications(leftBehind::complete)) {
+      List<Application> gated = own.load("gated", Jars.of(folder, Gated.class));
+      Sandbox semel = new Sandbox(gated.getFirst());
+      own.preloader().add(gated);
+      own.preloader().begin();
+      began.join();
+
+      var _ = CompletableFuture.supplyAsync(() -> semel.query("key", "bowl"));
+
+      assertThat(leftBehind).succeedsWithin(Duration.ofSeconds(4));
+    } finally {
+      ends.complete(null);
+      System.getProperties().remove("gated.ends");
+    }
   }
 
   private WeakReference<ClassLoader> runEcho() throws IOException {

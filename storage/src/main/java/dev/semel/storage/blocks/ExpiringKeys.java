@@ -105,7 +105,7 @@ final class ExpiringKeys {
     }
   }
 
-  private static long wordsFor(GroupState state) {
+  static long wordsFor(GroupState state) {
     long keys = state.files().stream().mapToLong(it -> it.keys()).sum();
     return LEAST_WORDS + keys / FIRST_KEYS_A_WORD;
   }

@@ -22,23 +22,31 @@ import java.util.function.ToLongFunction;
  *
  * <p>The indexes of open files come out of the same budget first, since no group can do without
  * them. If they take over half of it, the groups with the largest seal their files early. The
- * indexes of row logs may take a quarter. The {@link ExpiringKeys} of the groups that it leads only
- * save time, so they get what is left at the end.
+ * indexes of row logs may take a quarter.
+ *
+ * <p>{@link ExpiringKeys} rule out most new keys in under half the room of the maps. So a group in
+ * use gets maps only if the others in use can still have that filter. Beside maps the filter only
+ * saves time, and gets what is left at the end. See journal/bugs/load/beyond-the-room-for-maps.md.
  */
 final class KeyMapBudget {
   /** A group counts as led for this long after a peek. */
   private static final long LED_NANOS = SECONDS.toNanos(60);
+
+  /** And as in use for this long. A group that was handed over must not keep one waiting. */
+  private static final long IN_USE_NANOS = SECONDS.toNanos(3);
 
   /** The time between reviews while no primary lacks its maps. */
   private static final long REST_NANOS = SECONDS.toNanos(1);
 
   private record Claim(
       StoredGroup group,
+      boolean inUse,
       boolean led,
       boolean mapped,
       boolean needsMapping,
       boolean needsCount,
-      long bytes) {}
+      long bytes,
+      long promisedBytes) {}
 
   private final long budgetBytes;
   private final Map<StoredGroup, Long> peekedNanos = new HashMap<>();
@@ -91,21 +99,38 @@ final class KeyMapBudget {
     List<Claim> claims =
         groups.stream()
             .map(group -> claimOf(group, nowNanos))
-            .sorted(Comparator.comparing(Claim::led).thenComparing(Claim::mapped).reversed())
+            .sorted(
+                Comparator.comparing(Claim::inUse)
+                    .thenComparing(Claim::led)
+                    .thenComparing(Claim::mapped)
+                    .reversed())
             .toList();
     long indexBytes = budgetBytes - room;
     Set<StoredGroup> withoutRoom = new HashSet<>();
+    Set<StoredGroup> onlyFiltered = new HashSet<>();
+    long promised = claims.stream().mapToLong(Claim::promisedBytes).sum();
     Runnable step = null;
     for (Claim claim : claims) {
+      promised -= claim.promisedBytes;
       if (step == null && claim.needsCount) {
         step = claim.group::countKeys;
       }
-      if (claim.bytes > room) {
-        if (claim.led) {
+      if (claim.bytes > room - promised) {
+        if (claim.inUse) {
           withoutRoom.add(claim.group);
         }
         if (claim.mapped) {
           claim.group.unmap();
+        }
+        long filterBytes = claim.group.expiringKeyBytes();
+        boolean isFiltered = claim.led && filterBytes <= room;
+        // What it was promised goes to no other group's maps, which the next review would drop.
+        room -= Math.max(claim.promisedBytes, isFiltered ? filterBytes : 0);
+        if (isFiltered) {
+          onlyFiltered.add(claim.group);
+          if (step == null && claim.group.needsExpiringKeys()) {
+            step = claim.group::filterExpiringKeys;
+          }
         }
         continue;
       }
@@ -116,6 +141,9 @@ final class KeyMapBudget {
     }
     for (Claim claim : claims) {
       StoredGroup group = claim.group;
+      if (onlyFiltered.contains(group)) {
+        continue;
+      }
       long bytes = claim.led && claim.mapped ? group.expiringKeyBytes() : Long.MAX_VALUE;
       if (bytes > room) {
         group.dropExpiringKeys();
@@ -162,10 +190,19 @@ final class KeyMapBudget {
       peekedNanos.put(group, nowNanos);
     }
     Long peeked = peekedNanos.get(group);
-    boolean led = peeked != null && nowNanos - peeked < LED_NANOS;
+    long idleNanos = peeked == null ? Long.MAX_VALUE : nowNanos - peeked;
+    boolean inUse = idleNanos < IN_USE_NANOS;
     // In this order, a write that comes between cannot get a filter built that was never priced.
     boolean needsMapping = group.needsMapping();
     long bytes = group.mapBytes();
-    return new Claim(group, led, group.isMapped(), needsMapping, group.needsCount(), bytes);
+    return new Claim(
+        group,
+        inUse,
+        idleNanos < LED_NANOS,
+        group.isMapped(),
+        needsMapping,
+        group.needsCount(),
+        bytes,
+        inUse ? group.leastBytesToLead() : 0);
   }
 }

@@ -280,6 +280,15 @@ final class StoredGroup implements Rows {
     return seen == null ? 0 : expiring.bytes(seen);
   }
 
+  /**
+   * The smaller of its maps and new {@link ExpiringKeys}. This depends only on its files, and not
+   * on what is built, or groups would take each other's room by turns.
+   */
+  long leastBytesToLead() {
+    GroupState seen = committed;
+    return seen == null ? 0 : Math.min(seen.mapBytes(), ExpiringKeys.wordsFor(seen) * Long.BYTES);
+  }
+
   boolean needsExpiringKeys() {
     GroupState seen = committed;
     return seen != null && expiring.needsFilter(seen);

@@ -74,6 +74,24 @@ class BlockStoreModelTest {
   }
 
   @ParameterizedTest
+  @MethodSource("seeds")
+  void groupsThatAreShortOfRoomNeverTakeItByTurns(long seed) throws Exception {
+    Random random = new Random(seed);
+    int groups = 6;
+    StoreRig rig = new StoreRig(300, random.nextInt(2_000, 20_000));
+    long nanos = 0;
+    for (int round = 0; round < 40; round++) {
+      int written = random.nextInt(groups);
+      Model.asIn(rig.store, written, seed).write(rig.store, written, random.nextInt(1, 8));
+      random.ints(3, 0, groups).forEach(rig.store::prepareToLead);
+      nanos += random.nextLong(1_000_000_000, 3_000_000_000L);
+      for (int steps = 0; rig.store.maintain(nanos); steps++) {
+        assertThat(steps).isLessThan(6 * groups);
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {2, 3})
   void aCrashAtAnyStepLeavesAWholeCheckpointThatIsNoOlderThanTheLastFlush(long seed)
       throws Exception {

@@ -315,6 +315,54 @@ class BlockStoreTest {
   }
 
   @Test
+  void primariesWithTooLittleRoomForMapsStillKnowMostNewKeysFromMemory() throws Exception {
+    int groups = 4;
+    StoreRig rig = withRoomForMaps(groups, 2.5);
+    for (int round = 0; round < 3; round++) {
+      IntStream.range(0, groups).forEach(group -> rig.store.rows(group).peek(key(0)));
+      rig.maintain();
+    }
+
+    assertThat(rig.store.keyMapUse().ledWithoutMaps()).isPositive();
+    for (int group = 0; group < groups; group++) {
+      write(rig, group, 2_000, 2_100);
+      Rows rows = rig.store.rows(group);
+      int written = 2_100 * ROWS_A_BLOCK;
+      assertThat(IntStream.range(0, written)).allMatch(it -> rows.peek(key(it)) != null);
+      assertThat(IntStream.range(written, written + 1_000).filter(it -> rows.peek(key(it)) == null))
+          .hasSizeGreaterThan(950);
+    }
+  }
+
+  @Test
+  void aGroupThatWasHandedOverSoonLeavesItsRoomToOneInUse() throws Exception {
+    StoreRig rig = withRoomForMaps(2, 1.1);
+    rig.store.rows(0).peek(key(0));
+    rig.maintain();
+    for (int second = 0; second < 4; second++) {
+      rig.store.rows(1).peek(key(0));
+      rig.maintain();
+    }
+
+    assertThat(rig.store.keyMapUse().ledWithoutMaps()).isZero();
+    assertThat(rig.store.prepareToLead(0)).as("it still has its maps").isFalse();
+  }
+
+  /** A store of equal groups, with room for the maps of so many of them. */
+  private static StoreRig withRoomForMaps(int groups, double mapped) throws Exception {
+    StoreRig ample = filled(2_000);
+    ample.maintain();
+    KeyMapUse one = ample.store.keyMapUse();
+    long mapBytes = (long) (mapped * one.groupBytes().getFirst());
+    StoreRig rig = new StoreRig(FILE_BYTES, groups * one.indexBytes() + mapBytes);
+    for (int group = 0; group < groups; group++) {
+      write(rig, group, 0, 2_000);
+    }
+    rig.maintain();
+    return rig;
+  }
+
+  @Test
   void theLargestOpenFilesAreSealedWhenTheirIndexesExceedTheBudget() throws Exception {
     StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, 100_000);
     write(rig, 0, 0, 10);

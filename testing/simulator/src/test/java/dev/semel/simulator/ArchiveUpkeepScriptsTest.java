@@ -88,6 +88,23 @@ class ArchiveUpkeepScriptsTest {
     assertThat(entries().getLast().op()).isGreaterThanOrEqualTo(commit());
   }
 
+  /** Calls wait for those, as after a take-over, when the first node to start leads most groups. */
+  @Test
+  void aNodeUploadsItsGroupsFirstCheckpointsSideBySide() throws IOException {
+    int groups = 32;
+    ScriptedCluster lone = new ScriptedCluster(1, groups, HostSettings.DEFAULTS);
+    FakeArchive slow = new FakeArchive(lone.world, true, DAY);
+    slow.delayBy(2 * SECOND);
+    ArchivedHistory uploaded = lone.cluster.archiveTo(slow);
+    lone.cluster.machines().forEach(Machine::kill);
+    lone.cluster.machines().forEach(Machine::start);
+    lone.run(22 * SECOND);
+
+    for (int group = 0; group < groups; group++) {
+      assertThat(uploaded.hasHadCheckpoint(group)).as("group %d", group).isTrue();
+    }
+  }
+
   @Test
   void aLostPartOfTheLatestCheckpointIsUploadedAgain() throws IOException {
     archiveFor(DAY);
@@ -185,6 +202,54 @@ class ArchiveUpkeepScriptsTest {
           .noneMatch(archive.deleted()::contains);
     }
     assertRestoresToTheEnd();
+  }
+
+  @Test
+  void aNodeThatLeadsAgainReportsNoLagForTheTimeInBetween() {
+    archiveFor(DAY);
+    archive.delayBy(300 * MILLI);
+    long mostMillis = 0;
+    for (int view = 0; view < 4; view++) { // Of three nodes, one must lead again.
+      serve(20);
+      mostMillis = Math.max(mostMillis, mostLagMillisAfterAFailOver());
+    }
+
+    assertThat(mostMillis).isLessThan(5_000);
+  }
+
+  @Test
+  void aNewViewHidesNoLagOfTheSamePrimary() {
+    archiveFor(DAY);
+    archive.suffer(Trouble.DOWN, _ -> true);
+    Machine primary = semel.primary(0);
+    serve(20);
+    for (int view = 0; view < 6 && (view == 0 || !semel.primary(0).equals(primary)); view++) {
+      mostLagMillisAfterAFailOver();
+    }
+
+    assertThat(semel.primary(0)).isEqualTo(primary);
+    assertThat(lagMillis(primary)).isGreaterThan(20_000);
+  }
+
+  /** The primary is cut off for a while, so that it keeps its memory. */
+  private long mostLagMillisAfterAFailOver() {
+    int node = semel.primary(0).node();
+    Runnable heal = semel.cluster.network().sever((from, to, _) -> from == node || to == node);
+    long mostMillis = 0;
+    for (int look = 0; look < 200; look++) {
+      semel.run(50 * MILLI);
+      if (look == 100) {
+        heal.run();
+      }
+      for (Machine machine : semel.cluster.machines()) {
+        mostMillis = Math.max(mostMillis, lagMillis(machine));
+      }
+    }
+    return mostMillis;
+  }
+
+  private static long lagMillis(Machine machine) {
+    return machine.process().host().archiveStatus().lagMillis();
   }
 
   private void archiveFor(Duration retention) {

@@ -276,6 +276,30 @@ class BadLinkScriptsTest {
     assertThat(snapshotsUnderWrites(50 * MILLI, 1 << 30, 120_000, 45)).isPositive();
   }
 
+  /** Advice to fetch a snapshot queues with the entries, and the snapshot overtakes it. */
+  @ParameterizedTest
+  @ValueSource(ints = {800, 1_200})
+  void aMemberWhoseEntriesComeLateTakesOneSnapshot(int lateMillis) {
+    // A source drops the transfer of a member that is within half a window.
+    ReplicaSettings narrow = new ReplicaSettings(SECOND, 24_000, 60 * SECOND);
+    ScriptedCluster semel =
+        new ScriptedCluster(5, 1, settings(400_000, 8_000, 10_000).with(narrow));
+    Machine away = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
+    away.kill();
+    IntStream.range(0, 400).forEach(key -> semel.overwrite(0, "key " + key % 20, RECORD_BYTES));
+    semel.run(3 * SECOND);
+    Route entries = (_, to, channel) -> to == away.node() && channel >= Network.GROUPS_CHANNEL;
+    semel.cluster.network().lengthen(entries, lateMillis * MILLI);
+    away.start();
+
+    for (int step = 0; step < 1_500; step++) {
+      semel.overwrite(0, "key", RECORD_BYTES / 10);
+      semel.run(20 * MILLI);
+    }
+    semel.await("it has caught up", () -> semel.isWhole(0));
+    assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isOne();
+  }
+
   /** How many snapshots an emptied member takes. It must have its seat after these seconds. */
   private static long snapshotsUnderWrites(
       long gapNanos, int paceBytesPerSecond, int linkBytesPerSecond, int seconds) {

@@ -157,6 +157,23 @@ class FullDiskScriptsTest {
     assertThat(store("store")).isInstanceOf(GroupReply.Done.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aPrimaryWithAFullDiskHandsOverToANodeThatHasRoom(int otherFull) {
+    Machine primary = semel.primary(0);
+    List<Machine> roomy = new ArrayList<>(all);
+    roomy.remove(primary);
+    Machine other = roomy.remove(otherFull);
+    primary.drive().fill(RESERVE_BYTES / 2);
+    other.drive().fill(RESERVE_BYTES / 2);
+
+    for (int step = 0; step < 250; step++) {
+      semel.run(20 * MILLI);
+      assertThat(semel.primary(0).node()).isNotEqualTo(other.node());
+    }
+    assertThat(roomy).contains(semel.primary(0));
+  }
+
   /** Random seeds allow this halt. */
   @Test
   @ExpectedToFail("Known issue: full-disk-needs-an-operator")

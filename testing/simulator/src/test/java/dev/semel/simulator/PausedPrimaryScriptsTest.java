@@ -19,6 +19,7 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.service.ServiceTrouble;
+import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.FakeNetwork.Route;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A primary of five whose machine stands still, or whose clocks are wrong. Keys last 3 s. */
 class PausedPrimaryScriptsTest {
@@ -211,6 +213,26 @@ class PausedPrimaryScriptsTest {
     semel.run(5 * SECOND);
     assertThat(openEffects()).noneMatch(it -> it.state() == EffectReport.State.BACKING_OFF);
     assertThat(writtenNanos).isEmpty();
+  }
+
+  /** The other two members are connected and have right clocks, so either could decide it. */
+  @Test
+  @ExpectedToFail("Known issue: primary-with-a-wrong-clock-keeps-its-group")
+  void aPrimaryWithAWrongClockAndACutLinkLetsADeadlineBeDecided() {
+    start(FeatureLevel.HIGHEST, 3);
+    trouble(CallFault.REFUSED_CONNECTION);
+    call(Provider.CARDS, 5_000);
+    Set<Integer> ends = Set.of(primary.node(), backups.getFirst().node());
+    var _ =
+        semel
+            .cluster
+            .network()
+            .add(Hazard.cut((from, to, _) -> ends.contains(from) && ends.contains(to)));
+    primary.setWallError(-DAY_MILLIS);
+    semel.run(50 * SECOND);
+
+    primary = semel.primary(group);
+    assertThat(openEffects()).noneMatch(it -> it.detail().contains("clocks"));
   }
 
   private List<EffectReport> openEffects() {

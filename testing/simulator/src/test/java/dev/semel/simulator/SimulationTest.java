@@ -29,16 +29,14 @@ class SimulationTest {
         .isEmpty();
   }
 
-  /** In this seed's run of healing, a node starts again just as the map gives it up. */
-  @Test
-  void aNodeThatReturnsAtOnceDoesNotSlowHealing() {
-    assertThat(Campaign.run(575615753782L, 1, 1, 1).failures()).isEmpty();
-  }
-
-  /** Each showed a bug of the system or of a check. The journal names them. */
+  /**
+   * Each showed a bug of the system or of a check. What a seed plays changes with the code, so the
+   * journal's page for each bug names the script that guards it.
+   */
   @ParameterizedTest
   @ValueSource(
       longs = {
+        575615753782L,
         363703615247L,
         363703616028L,
         363703617353L,

@@ -52,7 +52,7 @@ record FaultyArchive(ObjectStore real, FaultInjector injector) implements Object
   }
 
   @Override
-  public void deleteAll(List<String> names) throws IOException {
-    real.deleteAll(names);
+  public void deleteAll(String folder, List<String> names) throws IOException {
+    real.deleteAll(folder, names);
   }
 }

@@ -122,7 +122,8 @@ public final class Workload {
     require(customers > 0, "--customers must be positive");
     require(skew >= 0 && skew <= 0.99, "--skew must be from 0 to 0.99");
     require(groups > 0, "--groups must be positive");
-    require(orderBytes >= 300 && orderBytes <= 50_000, "--order-bytes must be from 300 to 50000");
+    // The largest order must fit a request, or the audit takes its 413 for a wrong answer.
+    require(orderBytes >= 300 && orderBytes <= 13_000, "--order-bytes must be from 300 to 13000");
     require(readBackEvery > 0, "--read-back-every must be positive");
     require(askAnyNode >= 0 && askAnyNode <= 1, "--ask-any-node must be from 0 to 1");
     require(hotSurge >= 0, "--hot-surge must not be negative");

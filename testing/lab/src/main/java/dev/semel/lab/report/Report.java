@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's figures, in the shape of the JSON report. {@code docs/lab.md} defines each field.
+ * A run's figures, in the shape of the JSON report. {@code testing/lab.md} defines each field.
  *
  * @param notes what a fault script measured or saw
  */
