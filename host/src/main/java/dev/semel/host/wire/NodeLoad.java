@@ -9,7 +9,8 @@ import dev.semel.host.policy.Policy.Balancing;
  *
  * @param groups how many groups it leads
  * @param offered the requests a second that those groups are offered, without their retries
- * @param busyPercent the share of their time that its loops have lately worked
+ * @param busyPercent the share of their time that its loops have lately worked, or 100 if its work
+ *     is late all the same
  */
 public record NodeLoad(int groups, long offered, int busyPercent) {
   public static final NodeLoad NONE = new NodeLoad(0, 0, 0);

@@ -42,7 +42,6 @@ class BalancerTest {
   private final Map<Integer, ClusterHealth.Node> nodes = new TreeMap<>();
   private @Nullable Exit exit;
   private @Nullable List<Integer> assigned;
-  private boolean refusing;
   private int behind;
   private int lightGroup = -1;
   private long rate = RATE;
@@ -112,12 +111,27 @@ class BalancerTest {
   }
 
   @Test
-  void aNodeThatRefusesBesideIdleLoopsIsRelievedOnlyByOneThatWorksFarLess() {
-    refusing = true;
-    node(1, 13, 55, Mood.WELL);
-    node(2, 13, 45, Mood.WELL);
+  void aFullNodeIsRelievedByOneThatLeadsMoreUnlessThatIsBehindToo() {
+    node(1, 13, 100, Mood.WELL);
+    node(2, 17, 55, Mood.RESTING);
     assertThat(targets()).isEmpty();
-    node(2, 13, 20, Mood.WELL);
+    node(2, 17, 55, Mood.WELL);
+    assertThat(targets()).isEqualTo(Map.of(2, 1L));
+  }
+
+  @Test
+  void aSlowerNodeGetsItsGroupsBackOnlyOnceItIsNoBusier() {
+    node(1, 15, 40, Mood.WELL);
+    node(2, 7, 45, Mood.WELL);
+    assertThat(targets()).isEmpty();
+    node(2, 7, 35, Mood.WELL);
+    assertThat(targets()).isEqualTo(Map.of(2, 1L));
+  }
+
+  @Test
+  void nodesThatAreFarFromBusyEvenOutTheLoadWhicheverWorksMore() {
+    node(1, 15, 10, Mood.WELL);
+    node(2, 7, 30, Mood.WELL);
     assertThat(targets()).isEqualTo(Map.of(2, 1L));
   }
 
@@ -264,7 +278,7 @@ class BalancerTest {
     Assignment assignment =
         new Assignment(1, Collections.nCopies(groups, holders), Set.of(), Map.of());
     List<Led> led = IntStream.range(0, groups).mapToObj(this::led).toList();
-    return Balancer.plan(led, refusing, health, assignment);
+    return Balancer.plan(led, health, assignment);
   }
 
   private Led led(int group) {

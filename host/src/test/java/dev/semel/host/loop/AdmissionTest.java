@@ -59,7 +59,7 @@ class AdmissionTest {
     assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 9 / 10);
     assertThat(tally.p99Millis()).isLessThan(50);
     assertThat(tally.quietRefused).isZero();
-    assertThat(cluster.everyLoopSaysThatItRefused()).isTrue();
+    assertThat(tally.refused).isPositive();
   }
 
   @Test

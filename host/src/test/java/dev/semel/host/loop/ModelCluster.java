@@ -103,10 +103,6 @@ final class ModelCluster {
     loops.forEach(loop -> loop.admission.onNewPrimary(now));
   }
 
-  boolean everyLoopSaysThatItRefused() {
-    return loops.stream().allMatch(loop -> loop.admission.takeHasRefused());
-  }
-
   private void at(long nanos, Runnable action) {
     events.add(new Event(nanos, order++, action));
   }

@@ -61,6 +61,30 @@ class LoopScriptsTest {
         .allMatch(it -> ScriptedCluster.forwardsTo(it, 0) != primary.node());
   }
 
+  /**
+   * As a backup of busy groups, the node's first loop sends every peer frames, which are pulses.
+   */
+  @Test
+  void soIsOneWhoseNodeAcknowledgesOtherGroupsEntries() {
+    ScriptedCluster busy = new ScriptedCluster(5, 5, HostSettings.DEFAULTS);
+    List<Integer> others = List.of(1, 2, 3, 4);
+    Machine idle = busy.primary(0);
+    NodeProcess process = requireNonNull(idle.process());
+    process.feignWork(60 * SECOND);
+    busy.await("the primary has a loop of its own", () -> hostOf(idle).loopOf(0) > 0);
+    busy.run(20 * SECOND);
+    assertThat(others.stream().map(busy::primary)).doesNotContain(idle).doesNotHaveDuplicates();
+
+    process.stallLoopsAfterTheFirst(30 * SECOND);
+    for (long endNanos = busy.world.now() + 5 * SECOND; busy.world.now() < endNanos; ) {
+      others.forEach(busy::count);
+    }
+
+    assertThat(busy.cluster.machines())
+        .filteredOn(it -> !it.equals(idle))
+        .allMatch(it -> ScriptedCluster.forwardsTo(it, 0) != idle.node());
+  }
+
   @Test
   void commandsThatAreOpenDuringAMoveAreAnsweredAndNoViewChanges() {
     long viewChanges = viewChanges();
