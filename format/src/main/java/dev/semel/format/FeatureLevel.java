@@ -48,11 +48,14 @@ public final class FeatureLevel {
    */
   public static final int FEWER_CHOICES = 12;
 
+  /** What a stored effect inherits, names that are kept for good, and keys that timing chose. */
+  public static final int STORED_EFFECTS = 13;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
   public static final int LOWEST_WRITTEN = SPACED_RESTORES;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = FEWER_CHOICES;
+  public static final int HIGHEST = STORED_EFFECTS;
 
   private FeatureLevel() {}
 
