@@ -15,6 +15,18 @@ import org.jspecify.annotations.Nullable;
 public interface Records {
   int MOST_NAMES = 1000;
 
+  /** What a piece of JSON is, which decides the rules by which it is {@linkplain #bind bound}. */
+  enum Json {
+    /** A record's value. */
+    RECORD,
+    /** A value that must have each field of its class which is not {@code @Nullable}. */
+    EVENT,
+    /** A service's answer to a call. */
+    ANSWER,
+    /** What a message's command has returned. */
+    REPLY
+  }
+
   /** The key that these records belong to. */
   String key();
 
@@ -32,6 +44,14 @@ public interface Records {
    * <p>Here and in a write, a name with half of a surrogate pair fails the run: a command gets 400.
    */
   <T> Optional<T> get(String name, Class<T> type);
+
+  /**
+   * For a library that keeps JSON for a later run, as {@link Workflow} keeps an answer: binds it.
+   * Fields that {@code type} lacks are ignored, and bar no write.
+   */
+  default <T> T bind(byte[] json, Json kind, Class<T> type) {
+    throw new UnsupportedOperationException("this class has no bind; test with Sandbox");
+  }
 
   /**
    * The names of the first {@code limit} records that start with a prefix, in the order of their

@@ -56,10 +56,11 @@ public final class Signal<T> {
 
   /** Waits for a value, or takes the one that has come already. It replaces an open wait. */
   public void await(Transaction tx, Duration timeout) {
-    Optional<T> early = tx.get(kept, type);
+    Optional<byte[]> early = tx.get(kept, byte[].class);
     if (early.isPresent()) {
       tx.delete(kept);
-      onValue.accept(tx, early.get());
+      // A value that came now would also lack the fields that its class has since dropped.
+      onValue.accept(tx, tx.bind(early.get(), Records.Json.RECORD, type));
     } else {
       tx.put(name, true);
       tx.schedule(name, timeout, name, true);

@@ -126,6 +126,11 @@ final class TrackedRun implements Transaction, State.Watcher {
   }
 
   @Override
+  public <T> T bind(byte[] json, Json kind, Class<T> type) {
+    return tx.bind(json, kind, type);
+  }
+
+  @Override
   public List<String> names(String prefix, @Nullable String after, int limit) {
     return tx.names(prefix, after, limit);
   }

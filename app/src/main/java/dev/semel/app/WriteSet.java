@@ -166,6 +166,20 @@ public final class WriteSet<R> extends ConfinedRun
     }
   }
 
+  @Override
+  public <T> T bind(byte[] json, Json kind, Class<T> type) {
+    HandlerStack.requireRoom();
+    if (type == byte[].class) {
+      return type.cast(json.clone());
+    }
+    return switch (kind) {
+      case RECORD -> Codecs.read(json, type).value();
+      case EVENT -> ValueJson.readEvent(json, type);
+      case ANSWER -> ValueJson.readAnswer(json, type);
+      case REPLY -> ValueJson.readReply(json, type);
+    };
+  }
+
   private <T> T bind(String name, byte[] stored, Class<T> type) {
     if (type == byte[].class) {
       return type.cast(stored);

@@ -49,11 +49,11 @@ public final class Sandbox {
           .thenComparing(timer -> timer.name().getBytes(UTF_8), Arrays::compareUnsigned);
 
   private final Set<String> destinations;
-  private final Handlers handlers;
   private final Store store = new Store();
   private final List<Call> open = new ArrayList<>();
   private final Map<Store.Name, Timer> timers = new HashMap<>();
   private final Map<Store.Name, Reply> events = new HashMap<>();
+  private Handlers handlers;
   private long decisions;
 
   /** Runs the application with no settings, in a cluster that has these destinations. */
@@ -68,6 +68,11 @@ public final class Sandbox {
     if (!given.unread().isEmpty()) {
       throw new IllegalArgumentException("the application has no settings " + given.unread());
     }
+  }
+
+  /** Lets other code take over the records, calls and timers. */
+  void deploy(Application application) {
+    handlers = new Handlers(application, new Settings(Map.of()), destinations);
   }
 
   /**
