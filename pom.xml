@@ -242,6 +242,13 @@
             <!-- The longest classes, in cli's system package and SimulationTest, then start first. -->
             <runOrder>reversealphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- This only interrupts a test. bin/jobs.sh ends one that ignores it. -->
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = 12m
+                junit.jupiter.execution.timeout.threaddump.enabled = true
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <!-- Each Larkfield names this plugin, to get the jar that nodes load. -->

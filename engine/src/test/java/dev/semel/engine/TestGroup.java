@@ -311,8 +311,12 @@ final class TestGroup {
   }
 
   void drain() {
+    int rounds = 0;
     do {
       while (!tasks().isEmpty()) {
+        if (++rounds > 1_000_000) {
+          throw new AssertionError("the primary never comes to rest");
+        }
         List<Runnable> ready = List.copyOf(tasks);
         tasks.clear();
         ready.forEach(Runnable::run);

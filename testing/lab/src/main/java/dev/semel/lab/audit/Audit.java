@@ -1,5 +1,7 @@
 package dev.semel.lab.audit;
 
+import static java.util.Comparator.comparingLong;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.lab.record.Action;
 import dev.semel.lab.record.ClientRecord;
@@ -45,6 +47,9 @@ public final class Audit implements AutoCloseable {
   /** How long to go on listening, for a late duplicate, once nothing more is due. */
   private static final long QUIET_MICROS = 2_000_000;
 
+  /** No stage outside the load's seconds takes more than this many times the patience. */
+  private static final int PATIENCES_A_STAGE = 30;
+
   /** Hears of each second of the load, shortly after it. */
   public interface Progress {
     void onSecond(int index, Timeline.Second second);
@@ -61,6 +66,8 @@ public final class Audit implements AutoCloseable {
   private final ObjectMapper json = new ObjectMapper();
   private BiConsumer<Integer, List<ClientRecord>> watcher = (_, _) -> {};
   private long clocksComparedMicros;
+  private long furthestMicros;
+  private long advancedMicros;
   private volatile int cutShortSeconds = Integer.MAX_VALUE;
 
   /**
@@ -85,8 +92,10 @@ public final class Audit implements AutoCloseable {
 
   /** Waits until every load is ready, starts those that wait, and gives the run on our clock. */
   public RunDescription begin() throws IOException, InterruptedException {
-    long giveUpMicros = WallClock.micros() + patienceMicros;
+    long beganMicros = WallClock.micros();
+    long giveUpMicros = beganMicros + patienceMicros;
     while (true) {
+      limitStage("preparing the load", WallClock.micros() - beganMicros);
       try {
         if (runs().stream().noneMatch(run -> run.phase() == Phase.PREPARING)) {
           connect();
@@ -117,6 +126,7 @@ public final class Audit implements AutoCloseable {
     while (!loadsDone) {
       step(checks);
       int loadSeconds = run.warmUpSeconds() + Math.min(run.durationSeconds(), cutShortSeconds);
+      limitStage("ending the load", reachedMicros() - run.startMicros() - loadSeconds * 1_000_000L);
       long reachedSeconds = (reachedMicros() - run.startMicros() - LEAD_MICROS / 2) / 1_000_000;
       for (; shown < Math.min(reachedSeconds, loadSeconds); shown++) {
         progress.onSecond(shown, checks.second(shown));
@@ -211,8 +221,10 @@ public final class Audit implements AutoCloseable {
   private void drain(AuditChecks checks) throws IOException, InterruptedException {
     long outstanding = -1;
     long changedMicros = 0;
+    long beganMicros = WallClock.micros();
     while (true) {
       step(checks);
+      limitStage("the drain", reachedMicros() - beganMicros);
       long latest = checks.outstanding();
       if (latest != outstanding) {
         outstanding = latest;
@@ -229,7 +241,28 @@ public final class Audit implements AutoCloseable {
     }
   }
 
-  private void step(AuditChecks checks) throws InterruptedException {
+  private void limitStage(String stage, long tookMicros) throws IOException {
+    if (tookMicros > PATIENCES_A_STAGE * patienceMicros) {
+      throw new IOException(stage + " has not ended after " + tookMicros / 1_000_000 + " s");
+    }
+  }
+
+  /** A process can answer while one of its threads hangs, and that stream holds back all others. */
+  private void requireProgress() throws IOException {
+    if (reachedMicros() > furthestMicros || advancedMicros == 0) {
+      furthestMicros = reachedMicros();
+      advancedMicros = WallClock.micros();
+    } else if (WallClock.micros() - advancedMicros > 2 * patienceMicros) {
+      requireEveryStream();
+      throw new IOException(
+          "the records of "
+              + cursors().min(comparingLong(RecordCursor::reachedMicros)).orElseThrow().name()
+              + " have stopped");
+    }
+  }
+
+  private void step(AuditChecks checks) throws IOException, InterruptedException {
+    requireProgress();
     if (cursors().allMatch(cursor -> cursor.atEnd() || cursor.failure() != null)) {
       Thread.sleep(IDLE_MILLIS);
     }

@@ -23,6 +23,8 @@ public final class Chaos {
   /** The load ends when the script does; this only bounds a script that hangs. */
   private static final int LONGEST_SECONDS = 3600;
 
+  private static final int LONGEST_BRIEF_SECONDS = 540;
+
   private static final long MAX_RSS_BYTES = 6_000_000_000L;
   private static final long MAX_LOG_BYTES = 2_000_000_000L;
 
@@ -131,7 +133,7 @@ public final class Chaos {
     int usualRate = scenarios.stream().mapToInt(Scenario::usualRate).max().orElseThrow();
     Workload workload = new Workload();
     workload.seed = options.seed;
-    workload.duration = LONGEST_SECONDS;
+    workload.duration = options.brief ? LONGEST_BRIEF_SECONDS : LONGEST_SECONDS;
     workload.askAnyNode = 0.05;
     workload.rate = Objects.requireNonNullElse(options.rate, options.brief ? 100 : usualRate);
     if (options.brief) {

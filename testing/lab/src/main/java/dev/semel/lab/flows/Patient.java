@@ -6,15 +6,17 @@ import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
 import dev.semel.client.SemelException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** Requests that block their thread, and outlast any outage. */
+/** Requests that block their thread, and outlast an outage. */
 final class Patient {
   private static final int AT_ONCE = 256;
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   /** Work for one of many things. */
   interface Task<T, R> {
@@ -23,8 +25,9 @@ final class Patient {
 
   private Patient() {}
 
-  /** Sends a call until the application answers or refuses it. */
+  /** Sends a call until the application answers or refuses it, and throws if it does neither. */
   static Answer ask(SemelClient client, Call call) throws InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       try {
         return client.send(call).get();
@@ -32,6 +35,8 @@ final class Patient {
         if (notYet.getCause() instanceof SemelException failure
             && Set.of(400, 401, 403, 404, 413, 422, 500).contains(failure.status())) {
           throw failure;
+        } else if (System.nanoTime() - deadline > 0) {
+          throw new IllegalStateException("no answer in " + PATIENCE + " to " + call, notYet);
         }
         Thread.sleep(200);
       }

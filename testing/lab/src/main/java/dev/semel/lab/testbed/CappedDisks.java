@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +134,9 @@ final class CappedDisks implements AutoCloseable {
   }
 
   private static String run(String... command) throws IOException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    List<String> limited = new ArrayList<>(List.of("timeout", "-v", "-k", "5", "120"));
+    limited.addAll(List.of(command));
+    Process process = new ProcessBuilder(limited).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException("'" + String.join(" ", command) + "' failed: " + output);

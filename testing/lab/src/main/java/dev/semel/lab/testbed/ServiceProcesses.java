@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -46,6 +47,8 @@ public final class ServiceProcesses implements AutoCloseable {
 
   /** A third party's keys take 22 bytes each, so this holds those of 200,000 calls a second. */
   private static final List<String> THIRD_PARTY_HEAP = List.of("-Xms4g", "-Xmx4g");
+
+  private static final Duration TIME_TO_START = Duration.ofMinutes(3);
 
   /** A service's two addresses, as HOST:PORT. */
   public record Addresses(String calls, String records) {}
@@ -138,9 +141,10 @@ public final class ServiceProcesses implements AutoCloseable {
     running.values().forEach(service -> service.process.kill());
   }
 
-  /** Waits until a child process serves its records, for as long as it lives. */
+  /** Waits until a child process serves its records, and throws if it exits or takes too long. */
   static void await(JavaProcess process, RecordSource records)
       throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + TIME_TO_START.toNanos();
     while (true) {
       try {
         records.streams();
@@ -148,6 +152,8 @@ public final class ServiceProcesses implements AutoCloseable {
       } catch (IOException notYet) {
         if (!process.process().isAlive()) {
           throw new IOException("a process has exited, saying:\n" + process.output(), notYet);
+        } else if (System.nanoTime() - deadline > 0) {
+          throw new IOException("a process does not serve, and says:\n" + process.output(), notYet);
         }
         Thread.sleep(100);
       }

@@ -23,10 +23,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /** One run on a fresh {@link Testbed}: a load process, the audit, and a script beside them. */
 public final class Trial {
+  /** How long a script may go on after the audit has ended. */
+  private static final long SCRIPT_OVERRUN_MINUTES = 10;
+
   /** Runs on its own thread from the start of the warm-up. If it throws, the trial does. */
   public interface Script {
     Script NOTHING = _ -> {};
@@ -80,16 +85,19 @@ public final class Trial {
                 script.play(trial);
                 return trial;
               });
+      Thread player = Thread.ofPlatform().name("script").daemon().unstarted(playing);
       try (gauges) {
         Audit.Progress progress = Summary.progressTo(out, gauges);
-        Thread.ofPlatform().name("script").daemon().start(playing);
+        player.start();
         audit.watchHistories(script::onHistory);
         Findings findings = audit.follow(run, progress);
-        playing.get();
+        playing.get(SCRIPT_OVERRUN_MINUTES, TimeUnit.MINUTES);
         bed.diskNotes().forEach(trial::note);
         return new Reporter(trial.run(), findings).report(gauges, trial.marks(), trial.notes());
       } catch (ExecutionException e) {
         throw new IOException("the fault script failed: " + e.getCause(), e);
+      } catch (TimeoutException e) {
+        throw new IOException("the fault script hangs at " + List.of(player.getStackTrace()), e);
       } finally {
         playing.cancel(true);
         audit.release();

@@ -83,7 +83,12 @@ class ChaosTest {
   }
 
   private void assertPasses(List<String> scenarios) throws Exception {
-    Chaos.Outcome outcome = run(scenarios);
+    Chaos.Outcome outcome;
+    try {
+      outcome = run(scenarios);
+    } catch (Exception broken) {
+      throw new AssertionError(scenarios + " did not end:\n" + output, broken);
+    }
     assertThat(outcome.passed())
         .as(
             "%s%n%s%nReplay: bin/larkfield chaos --short --seed 1 --scenario %s",

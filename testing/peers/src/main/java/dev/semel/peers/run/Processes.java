@@ -1,5 +1,7 @@
 package dev.semel.peers.run;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.Folders;
 import java.io.IOException;
@@ -150,7 +152,7 @@ final class Processes implements AutoCloseable {
   /** Ends the processes now. PostgreSQL is told to quit, so that it frees its shared memory. */
   synchronized void kill() {
     children.values().forEach(child -> quit(child.process()));
-    children.values().forEach(child -> child.process().onExit().join());
+    children.values().forEach(child -> child.process().onExit().orTimeout(2, MINUTES).join());
     children.clear();
     for (Path folder : scratch) {
       try {
