@@ -92,7 +92,7 @@ class FrozenArchiveTest {
   }
 
   /** A restore asks the old nodes, whose ports may belong to other programs by now. */
-  private static void forgetAddresses(Archive archive) throws IOException {
+  static void forgetAddresses(Archive archive) throws IOException {
     ArchivedHistory history = archive.history(archive.histories().getFirst());
     HistoryManifest last = history.manifests().latest();
     Description was = last.description();

@@ -49,8 +49,7 @@ import java.util.stream.Stream;
  * idempotency records with a lifetime, and effects of each kind that are closed, unanswered,
  * unsent, unknown or have a pending outcome. It has each of them twice, once in the store and once
  * only in the log. The specimen of release 1.0.0 has one node and no unanswered calls to third
- * parties, which {@link UpgradeTest} covers for that release. Specimens from 2.0.0 on also have
- * {@link SpecimenTrips}.
+ * parties, which {@link UpgradeTest} covers for that release.
  *
  * <p>Released specimens are checked against {@link #checkEverything}, so what it expects of them
  * must not change.
@@ -63,9 +62,6 @@ final class Specimen implements AutoCloseable {
 
   /** A line for each unanswered call to the card provider, with its idempotency key. */
   private static final String CARD_CALLS = "card-calls.txt";
-
-  /** Exists if the specimen has {@link SpecimenTrips}. */
-  private static final String HAS_TRIPS = "has-trips";
 
   /** The keys of the two sets of effects. */
   private static final List<String> KEYS = List.of("in the store", "ログの中");
@@ -116,7 +112,6 @@ final class Specimen implements AutoCloseable {
   private final HttpServer server;
   private final HttpServer cards;
   private final SemelClient client;
-  private final SpecimenTrips trips;
   private volatile boolean obstructing;
 
   /** Opens the receiver's files in this folder, or makes them. No node is started yet. */
@@ -138,7 +133,6 @@ final class Specimen implements AutoCloseable {
     cluster.configure(
         SETTINGS.replace("URL", url).replace("TOKEN", FencedService.TOKEN), nodeCount);
     client = Requests.client(cluster.urls());
-    trips = new SpecimenTrips(this::send, cluster.urls().getFirst());
   }
 
   /** Founds the cluster, fills it, and kills the nodes. */
@@ -167,7 +161,6 @@ final class Specimen implements AutoCloseable {
     openEffects(KEYS.getLast());
     cluster.close();
     Files.write(folder.resolve(CARD_CALLS), cardCalls);
-    Files.createFile(folder.resolve(HAS_TRIPS));
   }
 
   /** Starts the nodes on files that were written at other addresses. */
@@ -199,10 +192,6 @@ final class Specimen implements AutoCloseable {
     }
     if (Files.exists(folder.resolve(CARD_CALLS))) {
       checkThirdParties();
-    }
-    if (Files.exists(folder.resolve(HAS_TRIPS))) {
-      KEYS.forEach(trips::checkStored);
-      trips.checkFinishing(KEYS);
     }
     assertThat(actions)
         .containsExactlyInAnyOrderElementsOf(
@@ -272,9 +261,6 @@ final class Specimen implements AutoCloseable {
     if (Files.exists(folder.resolve(CARD_CALLS))) {
       assertThat(cardCalls).isSubsetOf(Files.readAllLines(folder.resolve(CARD_CALLS)));
     }
-    if (Files.exists(folder.resolve(HAS_TRIPS))) {
-      KEYS.forEach(trips::checkStored);
-    }
   }
 
   private void checkPages() {
@@ -285,6 +271,10 @@ final class Specimen implements AutoCloseable {
   }
 
   private void run(String... words) {
+    run(cluster, words);
+  }
+
+  static void run(LocalCluster cluster, String... words) {
     Stream<String> config = Stream.of("--config", cluster.config().toString());
     assertThat(
             Semel.execute(
@@ -347,7 +337,7 @@ final class Specimen implements AutoCloseable {
                         List.of("/unanswered " + key, "/sms " + key, "/receipt " + payer(key)))
                     && cardCalls.size() == pending
                     && query(key, "outcome", "closed").has("status"));
-    return Stream.concat(Stream.of(payment, last), trips.write(key).stream()).toList();
+    return List.of(payment, last);
   }
 
   private void serve(HttpRequest request, Responder responder) {
@@ -361,24 +351,19 @@ final class Specimen implements AutoCloseable {
       if (!obstructing) {
         responder.respond(HttpResponse.text(200, ""));
       }
-    } else if (obstructing && request.path().endsWith("/unanswered")) {
+    } else if (obstructing && request.path().equals("/unanswered")) {
       // It is noted only once the receiver has it on disk.
-      service.serve(request, _ -> note(request));
-    } else if (!(obstructing && request.path().endsWith("/unsent"))) {
+      service.serve(request, _ -> actions.add(describe(request)));
+    } else if (!(obstructing && request.path().equals("/unsent"))) {
       service.serve(request, responder::respond);
     }
   }
 
   private Outcome act(HttpRequest request) {
     if (!obstructing) {
-      note(request);
+      actions.add(describe(request));
     }
     return Outcome.of(200, describe(request));
-  }
-
-  private void note(HttpRequest request) {
-    (request.path().startsWith(SpecimenTrips.PATHS) ? trips.actions : actions)
-        .add(describe(request));
   }
 
   private static String payer(String key) {
