@@ -26,6 +26,6 @@ An alarm on a retired number marks nothing, since that number has issued no sequ
 
 **Rejected.** Marking only the sequences issued after the alarm would miss those issued between the put-back and the first fence's reply.
 
-**What is left.** Putting every disk back [breaks an assumption](../../../docs/guarantees.md#assumptions). By a reading of the code, the same mix-up can follow a `clear-alarm` and a fail-over, or come with no alarm if the group issues past the receiver's highest sequence before it reaches that receiver.
+**What is left.** Putting every disk back [breaks an assumption](../../../docs/guarantees.md#assumptions). The same mix-up could follow a `clear-alarm` and a fail-over, or come with no alarm, which [a later fix](new-effect-takes-a-lost-ones-outcome.md) ended.
 
 **Test.** `UncertainEffectsTest.norAfterTheRestoreThatEndsAnAlarm` and `RepeatedRestoresTest.soDoesItEndOneThatACallHasRaised`. Both failed before the fix. Planted mistake 86h.

@@ -148,6 +148,53 @@ class UncertainEffectsTest {
     assertThat(group.report("pay").unknown()).isEqualTo(1);
   }
 
+  /** The group issues past the receiver's highest sequence, which must not hide the loss. */
+  @ParameterizedTest
+  @ValueSource(strings = {"unreachable", "cleared", "undeclared"})
+  void norWhenItsGroupHasCaughtUpWithTheLostSequences(String receiver) {
+    group.startWithPay(DestinationKind.FENCED);
+    List<Destination> all = group.destinations;
+    if (receiver.equals("undeclared")) {
+      group.destinations = all.stream().filter(it -> !it.name().equals("pay")).toList();
+      group.log.clear();
+      group.restartAll(0);
+    }
+    int snapshot = group.commit;
+    group.destinations = all;
+    group.newView().runSeconds(1);
+    pay.withholdsAnswers = true;
+    group.order("bob");
+    pay.withholdsAnswers = false;
+
+    pay.down = !receiver.equals("cleared");
+    group.restartAll(snapshot);
+    group.runSeconds(3);
+    group.order("alice");
+    group.ask(new GroupRequest.ClearAlarm("pay", group.report("pay").alarm()));
+    pay.down = false;
+    group.newView().runSeconds(20);
+
+    assertThat(pay.actions).containsExactly("bob");
+    assertThat(group.read("alice")).isNotEqualTo("\"paid\"");
+    assertThat(group.report("pay").alarm()).contains("--incomplete");
+  }
+
+  @Test
+  void aRestartThatLostNothingRaisesNoAlarmHoweverMuchIsIssuedBeforeTheFence() {
+    group.startWithPay(DestinationKind.FENCED);
+    group.order("bob");
+    pay.down = true;
+    group.restartAll(group.commit);
+    group.order("alice");
+    pay.down = false;
+    group.runSeconds(20);
+    group.order("carol");
+    group.newView().runSeconds(20);
+
+    assertThat(pay.actions).containsExactly("bob", "alice", "carol");
+    assertThat(group.report("pay").alarm()).isNull();
+  }
+
   @Test
   void anIdThatAnotherActionHasClosedIsNotSaidToBeThisOnes() {
     group.startWithPay(DestinationKind.FENCED);

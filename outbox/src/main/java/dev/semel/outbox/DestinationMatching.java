@@ -1,5 +1,6 @@
 package dev.semel.outbox;
 
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
@@ -35,12 +36,17 @@ final class DestinationMatching {
 
   /**
    * The first record of a destination. If the log was restored under its cluster's old name, the
-   * lost part may have used the same number, so the destination's IDs get a name of their own.
+   * lost part may have used the same number, so the destination's IDs get a name of their own. So
+   * may a part that was lost when every member restarted, which its receiver then shows.
    */
   static DestinationRecord newRecord(
       Destination declared, GroupMetadata metadata, RandomGenerator random) {
     DestinationRecord record =
         DestinationRecord.of(declared.name(), declared.kind(), declared.keyLifetime());
+    if (metadata.featureLevel() >= FeatureLevel.STORED_EFFECTS
+        && metadata.fields().bytes(GroupField.FULL_RESTART).length > 0) {
+      record = record.afterFullRestart(0);
+    }
     return metadata.wasRestoredInPlace() ? record.withHistory(random.nextLong(1L << 48)) : record;
   }
 

@@ -29,6 +29,11 @@ public enum DestinationField implements Fields.Field {
   MOVED_OP(95),
   /** The last command ID before that restart. */
   MOVED_THROUGH(96),
+  /**
+   * 1 plus the last sequence that had been issued when every member restarted, until its fenced
+   * receiver has shown that it took no later one.
+   */
+  ISSUED_AT_RESTART(97),
   ;
 
   private final int tag;

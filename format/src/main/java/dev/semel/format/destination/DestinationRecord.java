@@ -151,9 +151,34 @@ public record DestinationRecord(
     return withFields(fields.with(DestinationField.OWES_REPORT, owed ? 1 : 0));
   }
 
+  /** The record once every member has restarted, on disks that may have been put back. */
+  public DestinationRecord afterFullRestart(long issued) {
+    return kind != DestinationKind.FENCED || isUncheckedSinceRestart()
+        ? this
+        : withFields(fields.with(DestinationField.ISSUED_AT_RESTART, issued + 1));
+  }
+
+  public boolean isUncheckedSinceRestart() {
+    return fields.number(DestinationField.ISSUED_AT_RESTART) != 0;
+  }
+
+  /** The record once its receiver has shown that it took nothing which the log lacks. */
+  public DestinationRecord checked() {
+    return withFields(fields.with(DestinationField.ISSUED_AT_RESTART, 0));
+  }
+
   /**
-   * The highest sequence that any history has issued, given this log's, or {@link #ANY_SEQUENCE}. A
-   * receiver that has taken a higher one proves that entries were lost.
+   * The highest sequence that its receiver can have taken, unless entries were lost. What has been
+   * issued since a restart and never sent must not count, since a lost history may have issued the
+   * same sequences for other effects.
+   */
+  public long mostSent(long issuedHere) {
+    long atRestart = fields.number(DestinationField.ISSUED_AT_RESTART);
+    return mostIssued(atRestart == 0 ? issuedHere : atRestart - 1);
+  }
+
+  /**
+   * The highest sequence that any history has issued, given this log's, or {@link #ANY_SEQUENCE}.
    */
   public long mostIssued(long issuedHere) {
     return fields.number(DestinationField.RETIRED) == 2

@@ -154,6 +154,10 @@ public final class AppliedDestination {
     record = record.afterRestore(sequences.issued());
   }
 
+  void onFullRestart() {
+    record = record.afterFullRestart(sequences.issued());
+  }
+
   void emit(int rowNumber, boolean hasHandler) {
     sequences.issue(hasHandler);
     emitted.add(rowNumber);

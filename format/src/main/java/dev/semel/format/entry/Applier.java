@@ -285,6 +285,9 @@ public final class Applier {
       }
     } else if (entry.followsFullRestart()) {
       FullRestart.noteIn(metadata);
+      if (metadata.featureLevel() >= FeatureLevel.STORED_EFFECTS) {
+        metadata.destinations.forEach(AppliedDestination::onFullRestart);
+      }
     } else if (entry.followsRestore()) {
       metadata.onRestore();
       metadata.destinations.forEach(AppliedDestination::onRestore);

@@ -188,6 +188,10 @@ final class RestoreCheck {
     } else {
       logIfRisen();
     }
+    if (destinationState.record().isUncheckedSinceRestart()) {
+      // No effect is sent until this has committed, so no later view takes one for a lost one.
+      destinationState.update(destinationState.record().checked());
+    }
     if (isLogRestored()) {
       destinationState.endRestore();
     }
@@ -202,7 +206,7 @@ final class RestoreCheck {
     // meanwhile.
     if (!store.isEmpty() && !store.equals(reply.store())) {
       return Result.Alarm.OTHER_STORE.why();
-    } else if (shown > destinationState.record().mostIssued(sequences.issued())) {
+    } else if (shown > destinationState.record().mostSent(sequences.issued())) {
       return UNKNOWN_EFFECTS + ", up to sequence " + shown;
     } else if (shown < Math.min(known.highest(), acknowledged())) {
       return "the receiver has lost effects that it took: its highest sequence is "
