@@ -631,6 +631,7 @@
 | [A lost node's last segments never expired](restore/purged-value-stays-in-a-lost-nodes-stream.md) | fixed |
 | [A lost object that was not the newest went unnoticed](restore/lost-checkpoint-part-goes-unnoticed.md) | fixed |
 | [A message's call acted twice after two restores](restore/restored-message-books-twice.md) | fixed |
+| [A new effect took a lost one's outcome after every disk was put back](restore/new-effect-takes-a-lost-ones-outcome.md) | fixed |
 | [A new history borrowed the damaged part that its restore had avoided](restore/new-history-borrows-a-damaged-part.md) | fixed |
 | [A node on a copy of the archive split it](restore/node-on-a-copy-splits-the-archive.md) | fixed |
 | [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
