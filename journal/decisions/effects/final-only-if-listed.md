@@ -47,7 +47,7 @@ PayPal does not store a 500, so that stays a doubt and is retried.
 - *A card's order that needs 3-D Secure is `PAYER_ACTION_REQUIRED`, as a wallet's is.* Its caller meant to pay, so only an order with no source, or with a wallet that is not stored, is an offer.
 - *Refuse a subscription's call that lacks `expand[]` before it is sent.* That would be earlier, but an outcome handler that emits one would be stranded, and open calls would need a second path. The reply's rule says what to add.
 - *A renewal's draft makes every change unknown for an hour a month.* `billing_reason` tells it from a draft that the call made. That is the only inference about invoices that is left.
-- *An operation is matched by the end of its path,* since a proxy may add a prefix. So `/issuing/disputes/ID` counts as `/disputes/ID`. The table of operations found that one, and it is harmless.
+- *An operation is matched by the end of its path,* since a proxy may add a prefix. So `/issuing/disputes/ID` counts as `/disputes/ID`. The table of operations found that one, and it is harmless. Others were not, so [whole paths are matched now](final-means-nothing-more.md).
 
 Known costs: a pending refund or payout, a payment that needs authentication, any decline of `/pay`, a POST to a subscription whose last invoice is unpaid, and a POST to `/subscription_items` need an operator or a rule. A read becomes unknown if it stays unanswered for a key's lifetime.
 

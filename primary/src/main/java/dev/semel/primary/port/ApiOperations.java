@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which operation of a provider's API a call makes. A destination's URL may hold any part of
- * the operation's path.
+ * the operation's path, and a proxy's prefix before it.
  *
  * @param method that of a call which sets none
  * @param basePath the path of the destination's URL
@@ -31,6 +31,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
   private static final String METHOD = "(GET|POST|PUT|PATCH|DELETE)";
   private static final Pattern LISTED =
       Pattern.compile(METHOD + "(\\|" + METHOD + ")*( (/(\\*|[^/*?{\\s]+))+( [^/\\s]\\S*)*)?");
+  private static final Pattern VERSION = Pattern.compile("v[0-9]+");
   private static final Pattern FORM_NAME = Pattern.compile("(\\w[\\w.-]*(\\[.*])?)?");
 
   /** For a service that has no preset, whose operator says that it honours keys. */
@@ -40,8 +41,12 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
   /**
    * The calls with one of these methods, whose path ends in these segments, and whose parameters
    * pass these tests. A segment with no names may be any.
+   *
+   * @param isWhole whether the segments must be all of the path within the API. Otherwise an ID
+   *     that a caller chose, as in {@code /products/tokens}, could pass for another operation.
    */
-  public record Operation(Set<String> methods, List<Set<String>> segments, List<FieldTest> sent) {}
+  public record Operation(
+      Set<String> methods, List<Set<String>> segments, boolean isWhole, List<FieldTest> sent) {}
 
   /**
    * Reads operations such as {@code POST|DELETE /prices|products/*}, or {@code POST
@@ -49,10 +54,15 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
    * {@link FieldTest}s of the request.
    */
   public static List<Operation> matching(List<String> listed) {
-    return listed.stream().map(ApiOperations::parse).toList();
+    return listed.stream().map(text -> parse(text, false)).toList();
   }
 
-  private static Operation parse(String text) {
+  /** As {@link #matching}, but each path is all that follows the API's version. */
+  public static List<Operation> matchingWhole(List<String> listed) {
+    return listed.stream().map(text -> parse(text, true)).toList();
+  }
+
+  private static Operation parse(String text, boolean isWhole) {
     if (!LISTED.matcher(text).matches()) {
       throw new IllegalArgumentException(
           "an operation must look like \"GET\" or \"POST /orders/*/capture\", and not \""
@@ -67,6 +77,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
             : Arrays.stream(words.get(1).substring(1).split("/"))
                 .map(ApiOperations::choices)
                 .toList(),
+        isWhole,
         words.stream().skip(2).map(FieldTest::parse).toList());
   }
 
@@ -108,6 +119,11 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
     private String @Nullable [] segments;
     private @Nullable JsonNode parameters;
 
+    /** A whole operation's path starts at one of these segments, or between them. */
+    private int earliestStart;
+
+    private int latestStart;
+
     Request(String target, @Nullable Shape shape, byte[] body) {
       this.verb = shape == null || shape.method().isEmpty() ? method : shape.method();
       this.target = target;
@@ -117,7 +133,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
     boolean isAnyOf(List<Operation> operations) {
       for (Operation operation : operations) {
         if (operation.methods.contains(verb)
-            && endsIn(operation.segments)
+            && hasPathOf(operation)
             && (operation.sent.isEmpty() || FieldTest.allPass(operation.sent, parameters()))) {
           return true;
         }
@@ -125,21 +141,43 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
       return false;
     }
 
-    private boolean endsIn(List<Set<String>> wanted) {
-      if (wanted.isEmpty()) {
+    private boolean hasPathOf(Operation operation) {
+      if (operation.segments.isEmpty()) {
         return true;
       } else if (segments == null) {
-        int query = target.indexOf('?');
-        segments = (basePath + (query < 0 ? target : target.substring(0, query))).split("/");
+        segments = splitPath();
       }
-      int at = segments.length - wanted.size();
-      for (Set<String> names : wanted) {
-        if (at < 0 || !(names.isEmpty() ? !segments[at].isEmpty() : names.contains(segments[at]))) {
+      int at = segments.length - operation.segments.size();
+      if (at < 0 || (operation.isWhole && (at < earliestStart || at > latestStart))) {
+        return false;
+      }
+      for (Set<String> names : operation.segments) {
+        if (names.isEmpty() ? segments[at].isEmpty() : !names.contains(segments[at])) {
           return false;
         }
         at++;
       }
       return true;
+    }
+
+    /**
+     * An operation starts after the last version, which the path's last segment never is. If a
+     * proxy hides the version, it starts somewhere in the URL, or where the call's own path does.
+     */
+    private String[] splitPath() {
+      int query = target.indexOf('?');
+      String own = query < 0 ? target : target.substring(0, query);
+      boolean meetAtASlash = basePath.endsWith("/") && own.startsWith("/");
+      String[] all = (basePath + (meetAtASlash ? own.substring(1) : own)).split("/");
+      for (int i = all.length - 2; i >= 0; i--) {
+        if (all[i].startsWith("v") && VERSION.matcher(all[i]).matches()) {
+          earliestStart = i + 1;
+          latestStart = i + 1;
+          return all;
+        }
+      }
+      latestStart = Math.max(1, basePath.split("/").length);
+      return all;
     }
 
     private JsonNode parameters() {

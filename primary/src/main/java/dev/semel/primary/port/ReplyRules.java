@@ -71,6 +71,9 @@ public record ReplyRules(
   public static final ReplyRules HTTP_STATUS =
       new ReplyRules(List.of(), NONE.replays, List.of(), List.of(), NONE.operations, true);
 
+  /** So much of a body is read, since its verdict may lie beyond what an outcome keeps. */
+  public static final int MOST_BODY_BYTES = 1 << 20;
+
   public static final int MOST_KEPT_HEADERS = 4;
   private static final int LONGEST_KEPT_HEADER = 2048;
   private static final int PAYMENT_REQUIRED = 402;
@@ -330,22 +333,33 @@ public record ReplyRules(
     }
     Meaning listed = configured(false, request, response, json);
     if (listed == null && !trustsStatus) {
-      Rule fallback = first(fallbacks, request, response, json);
-      return fallback == null
-          ? new Reading(Meaning.DOUBT, false, replay, false, "")
-          : new Reading(fallback.meaning(), true, replay, false, fallback.why());
+      return byFallback(request, response, json, replay);
     }
     Meaning meaning = listed == null ? byStatus(response, json) : listed;
     boolean isVerdict =
         meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
     boolean isOverruled = listed == null && hasRule(meaning, request, status);
     boolean isUnreadable = json.isMissingNode() && needsField(request, status);
+    if (isVerdict && isUnreadable && (isOverLimit(response) || isOtherFormat(response))) {
+      return byFallback(request, response, json, replay);
+    }
     if (isVerdict && (isOverruled || isUnreadable || isWebPage(response))) {
       meaning = Meaning.DOUBT;
     }
     // A run of declined cards is ordinary, and must not open the breaker.
     boolean isDecline = status == PAYMENT_REQUIRED && json.isContainerNode();
     return new Reading(meaning, replay || isDecline, replay, false, "");
+  }
+
+  private Reading byFallback(
+      Request request, Result.Response response, JsonNode json, boolean replay) {
+    Rule fallback = first(fallbacks, request, response, json);
+    if (fallback != null) {
+      return new Reading(fallback.meaning(), true, replay, false, fallback.why());
+    }
+    return response.status() / 100 == 2 && isOverLimit(response) && !isWebPage(response)
+        ? new Reading(Meaning.UNKNOWN, false, replay, false, "it is over 1 MiB, too long to judge")
+        : new Reading(Meaning.DOUBT, false, replay, false, "");
   }
 
   /** Null if no such rule matches. Rules that disagree leave a doubt. */
@@ -360,18 +374,35 @@ public record ReplyRules(
     return meaning;
   }
 
-  /** A provider writes whole JSON or nothing. Any other body was cut, and a repeat may get it. */
-  private static @Nullable Rule first(
+  /** No rule decides on a body that was damaged on its way, since a repeat may get it whole. */
+  private @Nullable Rule first(
       List<Rule> provided, Request request, Result.Response response, JsonNode json) {
-    boolean isWhole =
-        !json.isMissingNode() || (response.body().length == 0 && !response.truncated());
+    boolean isSound =
+        !json.isMissingNode()
+            || (response.body().length == 0 && !response.truncated())
+            || isOverLimit(response)
+            || isOtherFormat(response);
     for (Rule rule : provided) {
-      if ((isWhole || rule.meaning() == Meaning.DOUBT)
+      if ((isSound || rule.meaning() == Meaning.DOUBT)
           && rule.match().test(request, response, json)) {
         return rule;
       }
     }
     return null;
+  }
+
+  private static boolean isOverLimit(Result.Response response) {
+    return response.truncated() && response.body().length >= MOST_BODY_BYTES;
+  }
+
+  /** Whether the body is a whole file, such as a PDF, and no start of JSON or gateway's page. */
+  private boolean isOtherFormat(Result.Response response) {
+    byte[] body = response.body();
+    String start = new String(body, 0, Math.min(body.length, SNIFFED_BYTES), ISO_8859_1).strip();
+    return !response.truncated()
+        && !start.isEmpty()
+        && "{[".indexOf(start.charAt(0)) < 0
+        && !isWebPage(response);
   }
 
   /**

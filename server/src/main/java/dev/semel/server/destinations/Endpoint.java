@@ -10,6 +10,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.tracing.Tracing;
 import io.netty.channel.EventLoop;
@@ -31,9 +32,6 @@ final class Endpoint {
 
   /** Room for an outcome that is kept whole, even if compression has made it longer. */
   private static final int MAX_OUTCOME_BYTES = 2 * ServiceAnswer.MAX_BODY_BYTES;
-
-  /** A rule can read a field only of a whole body, so more is read than an outcome keeps. */
-  private static final int MAX_THIRD_PARTY_BYTES = 1 << 20;
 
   /** A longer page of {@code taken} is read in parts. A group may await sixteen at once. */
   static final int MAX_CONTROL_BYTES = 2 << 20;
@@ -77,7 +75,7 @@ final class Endpoint {
 
   /** The most that is read of the reply to an effect, before and after it is decoded. */
   int maxReplyBytes() {
-    return settings.fenced() ? MAX_OUTCOME_BYTES : MAX_THIRD_PARTY_BYTES;
+    return settings.fenced() ? MAX_OUTCOME_BYTES : ReplyRules.MOST_BODY_BYTES;
   }
 
   /** A client for each URL, in their order. */

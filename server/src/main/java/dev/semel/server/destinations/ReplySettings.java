@@ -29,6 +29,12 @@ final class ReplySettings {
   private static final int CONFLICT = 409;
   private static final String KEEP = "keep-headers";
 
+  /** Turns the texts that a rule lists into operations. */
+  private interface Paths extends Function<List<String>, List<Operation>> {}
+
+  /** Semel does not know where another service's paths begin, so such a rule gives their ends. */
+  private static final Paths OWN = ApiOperations::matching;
+
   private ReplySettings() {}
 
   /** Adds a destination's own rules to its provider's. */
@@ -36,7 +42,7 @@ final class ReplySettings {
     SettingsTable replies = destination.table("replies");
     List<Rule> rules = new ArrayList<>();
     for (Meaning meaning : Meaning.values()) {
-      for (Match match : matches(replies, name(meaning), Map.of())) {
+      for (Match match : matches(replies, name(meaning), OWN)) {
         for (Rule rule : rulesFor(match, meaning)) {
           check(replies, rule, rules);
           rules.add(rule);
@@ -54,7 +60,7 @@ final class ReplySettings {
               + " declines or defers with a 2xx");
     }
     ReplyRules all = provided.withRules(rules);
-    all = replies.has("replayed") ? all.withReplays(matches(replies, "replayed", Map.of())) : all;
+    all = replies.has("replayed") ? all.withReplays(matches(replies, "replayed", OWN)) : all;
     return all.keeping(keptHeaders(replies));
   }
 
@@ -78,19 +84,25 @@ final class ReplySettings {
   static ReplyRules readPreset(SettingsTable preset) {
     SettingsTable table = preset.table("operations");
     Map<String, List<String>> sets = table.names().stream().collect(toMap(it -> it, table::texts));
+    Paths paths =
+        listed ->
+            ApiOperations.matchingWhole(
+                listed.stream()
+                    .flatMap(it -> sets.getOrDefault(it, List.of(it)).stream())
+                    .toList());
     return new ReplyRules(
         List.of(),
-        matches(preset, "replayed", sets),
-        preset.tables("rules").stream().map(rule -> presetRule(rule, sets)).toList(),
-        preset.tables("fallbacks").stream().map(rule -> presetRule(rule, sets)).toList(),
-        new ApiOperations("POST", "", operations(preset, "repeatable", sets)),
+        matches(preset, "replayed", paths),
+        preset.tables("rules").stream().map(rule -> presetRule(rule, paths)).toList(),
+        preset.tables("fallbacks").stream().map(rule -> presetRule(rule, paths)).toList(),
+        new ApiOperations("POST", "", parsed(preset, "repeatable", paths)),
         false);
   }
 
-  private static Rule presetRule(SettingsTable rule, Map<String, List<String>> sets) {
+  private static Rule presetRule(SettingsTable rule, Paths paths) {
     Meaning meaning = Meaning.valueOf(rule.text("means").toUpperCase(Locale.ROOT));
     String why = rule.text("why", "");
-    return new Rule(match(rule, sets), meaning, why);
+    return new Rule(match(rule, paths), meaning, why);
   }
 
   /**
@@ -143,19 +155,18 @@ final class ReplySettings {
     return match.statuses().stream().sorted().map(String::valueOf).collect(joining(", "));
   }
 
-  private static List<Match> matches(
-      SettingsTable replies, String name, Map<String, List<String>> sets) {
+  private static List<Match> matches(SettingsTable replies, String name, Paths paths) {
     return replies.numbersOrTables(
-        name, LOWEST_STATUS, HIGHEST_STATUS, Match::status, rule -> match(rule, sets));
+        name, LOWEST_STATUS, HIGHEST_STATUS, Match::status, rule -> match(rule, paths));
   }
 
-  private static Match match(SettingsTable rule, Map<String, List<String>> sets) {
+  private static Match match(SettingsTable rule, Paths paths) {
     Set<Integer> statuses = Set.copyOf(rule.someNumbers("status", LOWEST_STATUS, HIGHEST_STATUS));
     String header = rule.has("header") ? rule.parsed("header", HeaderSettings::anyName) : null;
     JsonPointer field = rule.has("field") ? rule.parsed("field", FieldTest::pointer) : null;
     Set<String> values = Set.copyOf(rule.someScalars("is"));
     List<FieldTest> with = parsed(rule, "with", it -> it.stream().map(FieldTest::parse).toList());
-    List<Operation> to = operations(rule, "to", sets);
+    List<Operation> to = parsed(rule, "to", paths);
     rule.refuseUnknown(); // A misspelt name is the likeliest cause of what follows.
     if (header != null && field != null) {
       throw rule.bad("field", "cannot be in the same rule as header; a rule tests one of them");
@@ -167,18 +178,6 @@ final class ReplySettings {
       throw rule.bad("status", "is missing; only a rule that tests a header can do without it");
     }
     return new Match(statuses, header, field, values, with, to);
-  }
-
-  private static List<Operation> operations(
-      SettingsTable table, String name, Map<String, List<String>> sets) {
-    return parsed(
-        table,
-        name,
-        listed ->
-            ApiOperations.matching(
-                listed.stream()
-                    .flatMap(it -> sets.getOrDefault(it, List.of(it)).stream())
-                    .toList()));
   }
 
   private static <T> T parsed(SettingsTable table, String name, Function<List<String>, T> parser) {

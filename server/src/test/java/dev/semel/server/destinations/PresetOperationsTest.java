@@ -117,6 +117,9 @@ class PresetOperationsTest {
     ReplyRules single = preset.at(call[0], "/v2" + call[1]);
 
     assertThat(row.readBy(preset).meaning()).isEqualTo(row.meaning());
+    if (row.status() != 403 && row.status() != 404) { // Those would be an account's refusals.
+      assertThat(row.readBy(behindAProxy(preset)).meaning()).isEqualTo(row.meaning());
+    }
     assertThat(single.read(query, null, bytes(row.request()), row.response()).meaning())
         .isEqualTo(row.meaning());
   }
@@ -149,6 +152,38 @@ class PresetOperationsTest {
         .isEqualTo(sends.equals("again"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"/accounts/v1, ''", "/v1/, ''", "/v3/accounts, /v1", "'', /accounts/v1", "'', ''"})
+  void aProxysPrefixIsNoPartOfAnOperation(String inUrl, String inCall) {
+    ReplyRules proxied = PRESETS.get("stripe").at("POST", inUrl);
+
+    assertThat(Stream.of("succeeded", "pending", "failed"))
+        .map(status -> "{'object':'charge','status':'" + status + "'}")
+        .map(it -> new Row("stripe", Meaning.DONE, "POST " + inCall + "/charges", 200, it, "", ""))
+        .map(row -> row.readBy(proxied).meaning())
+        .containsExactly(Meaning.DONE, Meaning.UNKNOWN, Meaning.REFUSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "stripe, GET, /invoices, DONE",
+    "stripe, POST, /charges, UNKNOWN",
+    "adyen, GET, /storedPaymentMethods, DONE",
+    "paypal, GET, /checkout/orders/1, DONE",
+    "paypal, POST, /checkout/orders/1/capture, UNKNOWN"
+  })
+  void onlyAReplyThatARepeatMayMendIsInDoubt(
+      String name, String method, String path, Meaning ofLongReply) {
+    Headers own = Headers.of(PROVIDERS.get(name).header().split(": "));
+
+    assertThat(Stream.of(1 << 20, 1000))
+        .map(length -> bytes("{'data':'" + "x".repeat(length - 9)))
+        .map(start -> new Result.Response(200, own::get, start, true, 0))
+        .map(cut -> PRESETS.get(name).read(path, new Shape(method, Map.of()), new byte[0], cut))
+        .map(Reading::meaning)
+        .containsExactly(ofLongReply, Meaning.DOUBT);
+  }
+
   /** So no rule is dead, and none lacks a row. */
   @ParameterizedTest
   @ValueSource(strings = {"stripe", "adyen", "paypal"})
@@ -160,7 +195,8 @@ class PresetOperationsTest {
         .allMatch(
             rule -> {
               ReplyRules fewer = without(all, rule);
-              return rows.stream().anyMatch(row -> !row.readBy(fewer).equals(row.readBy(all)));
+              return differ(rows, fewer, all)
+                  || differ(rows, behindAProxy(fewer), behindAProxy(all));
             });
   }
 
@@ -179,6 +215,15 @@ class PresetOperationsTest {
     Row row = new Row("stripe", Meaning.UNKNOWN, "POST " + path, 200, reply, "", "");
 
     assertThat(row.readBy(PRESETS.get("stripe")).why()).contains(advice);
+  }
+
+  /** The URL has no version, and its prefix is one of Stripe's words. */
+  private static ReplyRules behindAProxy(ReplyRules preset) {
+    return preset.at("POST", "/accounts");
+  }
+
+  private static boolean differ(List<Row> rows, ReplyRules one, ReplyRules other) {
+    return rows.stream().anyMatch(row -> !row.readBy(one).equals(row.readBy(other)));
   }
 
   private static ReplyRules without(ReplyRules all, Rule rule) {

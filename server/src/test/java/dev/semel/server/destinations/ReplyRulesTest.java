@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.http.Headers;
+import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
@@ -136,6 +137,18 @@ class ReplyRulesTest {
     assertThat(read(own, 200, "stripe-version: 1", "{}").meaning()).isEqualTo(Meaning.DONE);
     path = "/customers";
     assertThat(read(own, 403, null, "{'error':{'type':'a'}}").meaning()).isEqualTo(Meaning.RETRY);
+    assertThat(read(own, 200, "stripe-version: 1", "%PDF").meaning()).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "provider='http-status'\n"})
+  void aSuccessThatIsTooLongForAnOwnRuleIsNotAskedForAgain(String provider) throws IOException {
+    String own = BARE + provider + "replies.done=[{status=200, field='id'}]";
+    ReplyRules rules = Rig.settings(folder, own).getFirst().destination.replies();
+    byte[] start = ("{\"a\":\"" + "x".repeat(1 << 20)).getBytes(UTF_8);
+    Result.Response cut = new Result.Response(200, _ -> null, start, true, 0);
+
+    assertThat(rules.read("", null, new byte[0], cut).meaning()).isEqualTo(Meaning.UNKNOWN);
   }
 
   @ParameterizedTest

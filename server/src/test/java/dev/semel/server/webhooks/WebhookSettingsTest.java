@@ -208,6 +208,13 @@ class WebhookSettingsTest {
         .hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"REFUND", "REFUND_FAILED", "REFUNDED_REVERSED", "refund.failed"})
+  void theManualsRefundsRouteEachEventThatCanUndoOne(String event) throws IOException {
+    assertThat(inManual("webhooks.md", "is = \\[[^]]*\"(" + event + ")\"").group(1))
+        .isEqualTo(event);
+  }
+
   /** Stripe copies a payment's metadata to its charge, and not to a dispute or a refund. */
   @Test
   void theManualsRouteForStripeFindsItsOrder() throws IOException {
