@@ -70,7 +70,7 @@ export class Client {
     input: unknown = {},
     { idempotencyKey = randomUUID(), settleMillis = 0, deadlineMillis = this.#deadlineMillis }: SendOptions = {},
   ): Promise<Answer<T>> {
-    if (!/^[!-~]+$/.test(idempotencyKey)) {
+    if (!/^[!-~]+$/.test(idempotencyKey) || idempotencyKey === '""') {
       throw new TypeError("an idempotency key is printable ASCII with no space, such as a UUID");
     }
     const body = writeJson(input);

@@ -1,4 +1,5 @@
 import http2 from "node:http2";
+import { messageOf } from "./errors.js";
 
 export interface Request {
   path: string;
@@ -24,6 +25,8 @@ export interface Exchange {
   probe: () => void;
 }
 
+type End = (result: Response | string) => void;
+
 /** A connection that takes this long to open, or to answer a ping, is replaced. */
 const SILENCE_MILLIS = 3000;
 
@@ -35,6 +38,11 @@ export class Connections {
   readonly #sessions = new Map<string, http2.ClientHttp2Session>();
   /** For each connection that is being probed, the timer that ends it. */
   readonly #probed = new WeakMap<http2.ClientHttp2Session, NodeJS.Timeout>();
+  /**
+   * For each connection that is opening, what starts or fails its requests. Node would write a stream that was made
+   * earlier even if it had been closed since, and so run a command that was reported as unsent.
+   */
+  readonly #waiting = new WeakMap<http2.ClientHttp2Session, Set<(failure?: string) => void>>();
 
   constructor(
     private readonly headers: http2.OutgoingHttpHeaders,
@@ -43,26 +51,47 @@ export class Connections {
 
   send(origin: string, request: Request, timeoutMillis: number): Exchange {
     const session = this.#sessionTo(origin);
+    let stream: http2.ClientHttp2Stream | undefined;
+    let end!: End;
+    const result = new Promise<Response | string>((resolve) => {
+      end = (value) => {
+        clearTimeout(timer);
+        this.#waiting.get(session)?.delete(start);
+        resolve(value);
+      };
+    });
+    const start = (failure?: string) => {
+      if (failure !== undefined) return end(failure);
+      try {
+        stream = this.#write(origin, session, request, end);
+      } catch (thrown) {
+        end(`${origin}: ${messageOf(thrown)}`);
+      }
+    };
+    const abandon = (why: string) => {
+      end(why);
+      stream?.close(http2.constants.NGHTTP2_CANCEL);
+      this.#probe(session);
+    };
+    // Node takes any longer delay for 1 ms.
+    const timer = setTimeout(abandon, Math.min(timeoutMillis, 2 ** 31 - 1), `${origin} did not answer in time`);
+    const waiting = this.#waiting.get(session);
+    if (waiting) waiting.add(start);
+    else start();
+    return { result, maybeSent: () => stream !== undefined, abandon, probe: () => this.#probe(session) };
+  }
+
+  close(): void {
+    for (const session of this.#sessions.values()) session.destroy();
+  }
+
+  #write(origin: string, session: http2.ClientHttp2Session, request: Request, end: End): http2.ClientHttp2Stream {
     const method = request.body === undefined ? "GET" : "POST";
     const stream = session.request({ ":method": method, ":path": request.path, ...this.headers, ...request.headers });
     if ((stream.id ?? 0) > LAST_STREAM) {
       this.#sessions.delete(origin);
       stream.once("close", () => session.close());
     }
-    let end: (result: Response | string) => void;
-    const result = new Promise<Response | string>((resolve) => {
-      end = (value) => {
-        clearTimeout(timer);
-        resolve(value);
-      };
-    });
-    const abandon = (why: string) => {
-      end(why);
-      stream.close(http2.constants.NGHTTP2_CANCEL);
-      this.#probe(session);
-    };
-    // Node takes any longer delay for 1 ms.
-    const timer = setTimeout(abandon, Math.min(timeoutMillis, 2 ** 31 - 1), `${origin} did not answer in time`);
     stream.on("response", (headers) => {
       const chunks: Buffer[] = [];
       stream.on("data", (chunk: Buffer) => {
@@ -81,21 +110,24 @@ export class Connections {
     stream.on("error", (error: Error) => end(`${origin}: ${error.message}`));
     stream.on("close", () => end(`the connection to ${origin} broke`));
     if (request.body !== undefined) stream.end(request.body);
-    return { result, maybeSent: () => stream.id !== undefined, abandon, probe: () => this.#probe(session) };
-  }
-
-  close(): void {
-    for (const session of this.#sessions.values()) session.destroy();
+    return stream;
   }
 
   #sessionTo(origin: string): http2.ClientHttp2Session {
-    let session = this.#sessions.get(origin);
-    if (session === undefined || session.closed || session.destroyed) {
-      session = http2.connect(origin, { maxSessionMemory: 1000, ...this.options });
-      // Each of its streams reports the error too.
-      session.on("error", () => {}).unref();
-      this.#sessions.set(origin, session);
-    }
+    const known = this.#sessions.get(origin);
+    if (known !== undefined && !known.closed && !known.destroyed) return known;
+    const session = http2.connect(origin, { maxSessionMemory: 1000, ...this.options });
+    const release = (failure?: string) => {
+      const waiting = this.#waiting.get(session) ?? [];
+      this.#waiting.delete(session);
+      for (const start of waiting) start(failure);
+    };
+    this.#waiting.set(session, new Set());
+    session.once("connect", () => release());
+    // Once it is open, each of its streams reports the error too.
+    session.on("error", (error: Error) => release(`${origin}: ${error.message}`));
+    session.once("close", () => release(`the connection to ${origin} broke`)).unref();
+    this.#sessions.set(origin, session);
     return session;
   }
 

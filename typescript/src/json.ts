@@ -23,9 +23,9 @@ export class ExactNumber {
     return this.digits;
   }
 
-  /** One this large may have been sent as a `number`, and `+` would join its text to another's. */
+  /** `+` gives no hint of whether it adds or joins, and would join the digits to a number's. */
   [Symbol.toPrimitive](hint: string): string | number {
-    if (hint === "default" && Math.abs(Number(this.digits)) >= LEAST_WITH_EXPONENT) {
+    if (hint === "default") {
       throw new TypeError(`${this.digits} is an ExactNumber; pass it through Number() or String()`);
     }
     return hint === "number" ? Number(this.digits) : this.digits;
@@ -65,7 +65,9 @@ function write(root: unknown, mayConvert: boolean): string {
       hasMarks = true;
       return MARK + value.toString();
     }
-    const loss = lossOf(mayConvert ? (converted ?? value) : value, Array.isArray(this), mayConvert);
+    // A `Buffer` converts itself to an object that no service takes for its bytes.
+    const written = mayConvert && !ArrayBuffer.isView(value) ? (converted ?? value) : value;
+    const loss = lossOf(written, Array.isArray(this), mayConvert);
     if (loss !== undefined) throw new TypeError(`${field === "" ? "the value" : `the field ${field}`} ${loss}`);
     return converted;
   });

@@ -27,6 +27,18 @@ test("a number from 1e21 up is written exactly, and never added to as text", () 
   assert.ok((parseJson("9e21") as number) < (parseJson("1e22") as number));
 });
 
+test("a long fraction is never added to as text", () => {
+  const amount = parseJson("19.989999999999998") as number;
+  assert.throws(() => 100 + amount, /is an ExactNumber/);
+  assert.deepEqual([Number(amount), `${amount}`], [19.99, "19.989999999999998"]);
+});
+
+test("bytes are refused, and not written as an object", () => {
+  for (const bytes of [Buffer.from("amount=300"), new Uint8Array(1), new ArrayBuffer(1)]) {
+    assert.throws(() => writeJson({ body: bytes }), /the field body is a .*, which JSON cannot hold/);
+  }
+});
+
 test("text stays text beside a large number", () => {
   const text = String.raw`{"__proto__":{"a":"12345678901234567890"},"q":"\\\":12345678901234567890 $& \ud800 é😀","n":12345678901234567890}`;
   assert.equal(writeJson(parseJson(text)), text);
