@@ -13,6 +13,7 @@ public final class Market implements Application {
     Basket {
       Refusal.invalidIf(items.isEmpty() || items.size() > 30, "order 1 to 30 items");
       Refusal.invalidIf(items.stream().anyMatch(it -> it.count < 1), "order at least one");
+      Refusal.invalidIf(items.stream().anyMatch(it -> it.cents < 0), "no price is negative");
     }
   }
 

@@ -70,6 +70,7 @@ function basket(value: unknown) {
 function item(value: unknown) {
   const [count, cents] = [integer(field(value, "count")), integer(field(value, "cents"))];
   assert(count >= 1, "order at least one");
+  assert(cents >= 0, "no price is negative");
   return { sku: text(field(value, "sku")), count, seller: text(field(value, "seller")), cents };
 }
 

@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Runs a command on each of some keys, or on each key in a listed state, at a set rate.",
       "It is safe to run again with the same --id: a key that has had it only repeats its answer.",
-      "Exits with 0 if every key ran it, 3 if some refused it, and 1 if some have no answer."
+      "Exits with 0 if every key ran it, 3 if some refused it or were purged since, and 1 if some have no answer."
     })
 final class SendCommand implements Callable<Integer> {
   private static final int SOME_REFUSED = 3;
@@ -84,17 +84,23 @@ final class SendCommand implements Callable<Integer> {
   /**
    * What became of the keys.
    *
-   * @param refused the application's reason, by key
+   * @param refused the reason, by key
+   * @param purged the keys that have answered this ID before, and whose answers are erased
    * @param failed why each key has no answer
    * @param unsent how many were left out after too many failures
    */
   private record Result(
-      int ran, Map<String, String> refused, Map<String, String> failed, int unsent) {}
+      int ran,
+      Map<String, String> refused,
+      List<String> purged,
+      Map<String, String> failed,
+      int unsent) {}
 
   private record Sent(String key, CompletableFuture<Answer> answer) {}
 
   private final Map<String, String> refused = new LinkedHashMap<>();
   private final Map<String, String> failed = new LinkedHashMap<>();
+  private final List<String> purged = new ArrayList<>();
   private int ran;
   private int failuresInARow;
 
@@ -117,10 +123,10 @@ final class SendCommand implements Callable<Integer> {
     try (SemelClient client = clientOf(file)) {
       sendAll(client, calls);
     }
-    Result result =
-        new Result(ran, refused, failed, calls.size() - ran - refused.size() - failed.size());
+    int unsent = calls.size() - ran - refused.size() - purged.size() - failed.size();
+    Result result = new Result(ran, refused, purged, failed, unsent);
     output.result(result, describe(result));
-    return !failed.isEmpty() ? 1 : refused.isEmpty() ? 0 : SOME_REFUSED;
+    return !failed.isEmpty() ? 1 : ran == calls.size() ? 0 : SOME_REFUSED;
   }
 
   private List<String> keys(ClusterFile file) throws IOException {
@@ -165,30 +171,41 @@ final class SendCommand implements Callable<Integer> {
   private void take(Sent sent) {
     try {
       String refusal = sent.answer.join().refusal();
-      failuresInARow = 0;
       if (refusal == null) {
         ran++;
       } else {
         refused.put(sent.key, refusal);
       }
     } catch (CompletionException e) {
-      boolean maybe = e.getCause() instanceof SemelException it && it.maybeApplied();
-      failuresInARow++;
-      failed.put(sent.key, OperatorClient.reason(e) + (maybe ? "; it may have run" : ""));
+      // These two are as final as a refusal, and every later run gets them again.
+      switch (e.getCause() instanceof SemelException it ? it.code() : "") {
+        case "purged" -> purged.add(sent.key);
+        case "key-reused" -> refused.put(sent.key, OperatorClient.reason(e));
+        default -> {
+          boolean maybe = e.getCause() instanceof SemelException it && it.maybeApplied();
+          failed.put(sent.key, OperatorClient.reason(e) + (maybe ? "; it may have run" : ""));
+        }
+      }
     }
+    failuresInARow = failed.containsKey(sent.key) ? failuresInARow + 1 : 0;
   }
 
   private static String describe(Result result) {
     Columns table = new Columns("KEY", "RESULT", "WHY");
     result.refused.forEach((key, why) -> table.add(key, "refused", why));
+    result.purged.forEach(key -> table.add(key, "purged", "its earlier answer is erased"));
     result.failed.forEach((key, why) -> table.add(key, "failed", why));
     return (table
-            + "%d ran it, %d refused, %d failed and %d were not sent.%s"
+            + "%d ran it, %d refused, %d failed and %d were not sent.%s%s"
                 .formatted(
                     result.ran,
                     result.refused.size(),
                     result.failed.size(),
                     result.unsent,
+                    result.purged.isEmpty()
+                        ? ""
+                        : " %d had answered before they were purged."
+                            .formatted(result.purged.size()),
                     result.failed.isEmpty() ? "" : " Run it again with the same --id."))
         .strip();
   }

@@ -197,6 +197,7 @@ class CheckUpgradeTest {
     List<String> calls = new ArrayList<>();
     IntStream.range(3, 1000).forEach(it -> calls.add(call(it, UUID.randomUUID(), "waiting")));
     calls.add(call(1000, "c-0-1-1000", "waiting"));
+    answers.put("/v1/effects/c-0-1-1000", "{\"effects\":[" + calls.getLast() + "]}");
     calls.add(call(1001, UUID.randomUUID(), "unknown"));
     calls.add(call(1002, "answered", "outcome-pending"));
     answers.put(EFFECTS, calls.stream().collect(Collectors.joining(",", "{\"effects\":[", "]}")));
@@ -207,6 +208,17 @@ class CheckUpgradeTest {
         .singleElement()
         .asString()
         .contains("c-0-1-1003");
+  }
+
+  @Test
+  void itDoesNotTrustTheKeyThatAListMakesUpForACallOnDisk() {
+    String listed = call(7, "c-0-1-7-00000000000000ab", "waiting");
+    answers.put(EFFECTS, "{\"effects\":[" + call(6, "c-0-1-6", "waiting") + "," + listed + "]}");
+    answers.put("/v1/effects/c-0-1-7", "{\"effects\":[" + call(7, "refund-1", "waiting") + "]}");
+    UpgradeReport report = check();
+
+    assertThat(report.mend()).anyMatch(it -> it.contains("c-0-1-7") && it.contains("refund-1"));
+    assertThat(report.unchecked()).singleElement().asString().contains("c-0-1-6");
   }
 
   @Test

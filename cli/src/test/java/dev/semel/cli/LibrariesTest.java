@@ -131,6 +131,22 @@ class LibrariesTest extends BazaarTest {
   }
 
   @Test
+  void aRepeatedSendGetsPastKeysThatHaveTheirFinalAnswers() {
+    List<String> keys = IntStream.range(0, 25).mapToObj(it -> "sent-" + it).toList();
+    send(keys.subList(0, 12), "\"held\"").succeeded();
+    keys.subList(0, 12).forEach(key -> run(key, "forget", "").join());
+    send(keys.subList(12, 24), "\"done\"").succeeded();
+
+    assertThat(send(keys, "\"held\"").exitedWith(3).out())
+        .contains("1 ran it, 12 refused", "12 had answered before they were purged");
+  }
+
+  private Run send(List<String> keys, String input) {
+    Stream<String> fixed = Stream.of("send", "bazaar", "move", "--id=2", "--input=" + input);
+    return Run.on(cluster, Stream.concat(fixed, keys.stream()).toArray(String[]::new));
+  }
+
+  @Test
   void theStatusNamesARefusedMessageAndTheLogARefusedTimersKey() throws Exception {
     run("subscription-1", "nag", "").join();
 

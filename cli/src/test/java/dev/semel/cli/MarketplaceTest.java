@@ -2,6 +2,7 @@ package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
@@ -63,6 +64,10 @@ class MarketplaceTest extends ProcessTest {
     mock.start();
     try (http) {
       start(mock.getAddress().getPort());
+      var negative = Map.of("sku", "tea", "count", 1, "seller", "ann", "cents", -5);
+      assertThatThrownBy(
+              () -> run("gift", "place", Map.of("card", "visa", "items", List.of(negative))))
+          .hasMessageContaining("no price is negative");
       placeOrdersThroughKills();
       cluster.await(ClusterStatus::healthy);
       Map<String, String> ends = new TreeMap<>();

@@ -19,7 +19,9 @@ public final class Keys {
         return false;
       }
     }
-    return !text.isEmpty() && (text.length() <= 255 || QUOTED.matcher(text).matches());
+    return !text.isEmpty()
+        && !text.equals("\"\"")
+        && (text.length() <= 255 || QUOTED.matcher(text).matches());
   }
 
   /**

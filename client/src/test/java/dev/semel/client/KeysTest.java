@@ -39,5 +39,6 @@ class KeysTest {
     assertThat(Keys.isIdempotencyKey('"' + "\\\"".repeat(255) + '"')).isTrue();
     assertThat(Keys.isIdempotencyKey('"' + "k".repeat(256) + '"')).isFalse();
     assertThat(Keys.isIdempotencyKey("k".repeat(256))).isFalse();
+    assertThat(Keys.isIdempotencyKey("\"\"")).isFalse();
   }
 }

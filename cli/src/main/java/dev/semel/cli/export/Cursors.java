@@ -20,15 +20,16 @@ import java.util.Map;
 public record Cursors(Map<Integer, String> byGroup, long length) {
   public static final Cursors NONE = new Cursors(Map.of(), 0);
 
-  /** Passes over a line that was cut short. It leaves the stream open. */
+  /**
+   * Passes over a line that was cut short, and stops at zeros, which a power cut leaves in place of
+   * what it lost. It leaves the stream open.
+   */
   public static Cursors read(InputStream in) throws IOException {
     Map<Integer, String> byGroup = new HashMap<>();
     long length = 0;
     long offset = 0;
-    // In this character set a line has as many characters as bytes.
-    BufferedReader lines =
-        new BufferedReader(new InputStreamReader(in, StandardCharsets.ISO_8859_1), 1 << 16);
-    for (String line; (line = lines.readLine()) != null; ) {
+    BufferedReader lines = new BufferedReader(new OneByteLineEnds(in), 1 << 16);
+    for (String line; (line = lines.readLine()) != null && line.indexOf(0) < 0; ) {
       offset += line.length() + 1;
       JsonNode mark = line.contains("\"cursor\"") ? parse(line) : MissingNode.getInstance();
       if (mark.path("cursor").isTextual() && mark.path("group").isInt()) {
@@ -37,6 +38,22 @@ public record Cursors(Map<Integer, String> byGroup, long length) {
       }
     }
     return new Cursors(byGroup, length);
+  }
+
+  /** Gives one character for each byte, and CR as LF, so that lines and their ends add up. */
+  private static final class OneByteLineEnds extends InputStreamReader {
+    OneByteLineEnds(InputStream in) {
+      super(in, StandardCharsets.ISO_8859_1);
+    }
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+      int count = super.read(into, offset, length);
+      for (int at = offset; at < offset + count; at++) {
+        into[at] = into[at] == '\r' ? '\n' : into[at];
+      }
+      return count;
+    }
   }
 
   private static JsonNode parse(String line) {

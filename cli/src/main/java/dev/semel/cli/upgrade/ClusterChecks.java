@@ -108,7 +108,7 @@ public final class ClusterChecks {
     try {
       List<JsonNode> page = pageAt(first);
       while (!page.isEmpty()) {
-        page.forEach(this::checkCall);
+        page.forEach(this::checkListed);
         String last = RouteRequest.encode(page.getLast().path("id").asText());
         page = page.size() < PAGE ? List.of() : pageAt(first + "&after=" + last);
       }
@@ -124,12 +124,28 @@ public final class ClusterChecks {
     return reader.get(target).path("effects").valueStream().toList();
   }
 
+  /** The lists of earlier releases make such a key up for a call that is on disk only. */
+  private void checkListed(JsonNode call) {
+    String id = call.path("id").asText();
+    try {
+      (hasKeyOfItsId(call) ? pageAt("/v1/effects/" + RouteRequest.encode(id)) : List.of(call))
+          .forEach(this::checkCall);
+    } catch (IOException | IllegalArgumentException e) {
+      report.unchecked().add("the key of the call %s: %s".formatted(id, e.getMessage()));
+    }
+  }
+
+  /** Before keys were UUIDs, they were the effect's ID, perhaps with a nonce. */
+  private static boolean hasKeyOfItsId(JsonNode call) {
+    return call.path("idempotencyKey")
+        .asText()
+        .matches(Pattern.quote(call.path("id").asText()) + "(-[0-9a-f]{16})?");
+  }
+
   private void checkCall(JsonNode call) {
     String id = call.path("id").asText();
     String key = call.path("idempotencyKey").asText();
-    // Before keys were UUIDs, they were the effect's ID, perhaps with a nonce.
-    if (!UNANSWERED.contains(call.path("state").asText())
-        || key.matches(Pattern.quote(id) + "(-[0-9a-f]{16})?")) {
+    if (!UNANSWERED.contains(call.path("state").asText()) || hasKeyOfItsId(call)) {
       return;
     } else if (GENERATED_KEY.matcher(key).matches()) {
       keysLikeGenerated++;

@@ -139,7 +139,12 @@ public final class EffectReader {
   private static EffectRow withoutBodies(EffectRow row) {
     byte[] none = new byte[0];
     Intent intent =
-        new Intent(row.intent().handler(), "", row.intent().path(), none)
+        new Intent(
+                row.intent().handler(),
+                "",
+                row.intent().path(),
+                none,
+                row.intent().idempotencyKey())
             .with(row.intent().terms());
     EffectProgress progress =
         switch (row.progress()) {
