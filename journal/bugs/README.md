@@ -88,6 +88,7 @@
 | [An endless deadline hung the TypeScript client](applications/typescript-endless-deadline-hangs.md) | fixed |
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
+| [An export cut records from a file with CRLF](applications/export-cuts-records-from-a-file-with-crlf.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
 | [An upgrade put a literal secret into the log and the archive](applications/upgrade-logs-a-literal-secret.md) | fixed |
 | [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
@@ -115,6 +116,7 @@
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
 | [The manual's ID for Adyen dropped failed captures](applications/manuals-adyen-id-drops-failed-captures.md) | fixed |
 | [The manual's route for Stripe took no dispute](applications/manuals-stripe-route-takes-no-dispute.md) | fixed |
+| [The marketplace took negative prices](applications/marketplace-takes-negative-prices.md) | fixed |
 | [The outbox took a chain that it could not follow](applications/outbox-takes-a-chain-it-cannot-follow.md) | fixed |
 | [The outbox took a message that it could not send](applications/outbox-takes-a-message-it-cannot-send.md) | fixed |
 | [The timer of an upgraded chain lost its record](applications/upgraded-chains-timer-loses-its-record.md) | fixed |
@@ -126,6 +128,8 @@
 | [Two paused machines sent a late call, and repeated a keyed one](applications/two-paused-machines-send-a-late-call.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
 | [`semel key show` kept a purged key's timers and refusals for a while](applications/key-show-keeps-a-purged-keys-timer-and-refusals.md) | fixed |
+| [`semel send` never got past purged keys](applications/send-never-gets-past-purged-keys.md) | fixed |
+| [`semel send` ran on a key with an unseen character](applications/send-runs-on-a-key-with-an-unseen-character.md) | fixed |
 | [A jar that renamed a setting was deployed with its default](applications/renamed-setting-is-deployed-with-its-default.md) | obsolete |
 | [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | obsolete |
 | [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | obsolete |
@@ -200,6 +204,7 @@
 | [The restart wait never ended beside silent members](cluster/restart-wait-never-ended.md) | fixed |
 | [Two processes that claimed one node's address displaced each other](cluster/two-processes-claim-one-address.md) | fixed |
 | [Unfinished health checks filled the heap](cluster/unfinished-health-checks-fill-the-heap.md) | fixed |
+| [`check-upgrade` missed a chosen key in a backlog](cluster/check-upgrade-misses-a-chosen-key-in-a-backlog.md) | fixed |
 | [`may-stop` counted a member whose disk had stopped](cluster/may-stop-counts-a-stuck-disk.md) | fixed |
 | [`nodes add` committed addresses at which nothing listened](cluster/nodes-add-takes-dead-addresses.md) | fixed |
 | [`nodes add` ended a drain](cluster/nodes-add-ends-a-drain.md) | fixed |
@@ -268,6 +273,7 @@
 | [A late answer about a key halted the primary](effects/late-key-answer-halts-the-primary.md) | fixed |
 | [A late claim took a key that had been given back](effects/late-claim-takes-a-freed-key.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
+| [A long list or a PDF was read again and again](effects/stripe-long-list-is-read-again-and-again.md) | fixed |
 | [A marked replay under a key from before an upgrade read as a success](effects/marked-replay-of-an-old-key-reads-as-done.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
 | [A new group forgot its claims early, and a waiting call acted again](effects/new-group-forgets-its-claims.md) | fixed |
@@ -283,10 +289,12 @@
 | [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
 | [A paused primary was forgotten once its group had moved](effects/paused-primary-leaves-its-group.md) | fixed |
 | [A payment at a card reader got a verdict too early](effects/stripe-reader-timeout-reads-as-refused.md) | fixed |
+| [A payment that Adyen goes on trying was refused](effects/adyen-rescued-payment-is-charged-twice.md) | fixed |
 | [A payment whose request was misread counted as moving no money](effects/unread-request-passes-for-an-offer.md) | fixed |
 | [A pending outcome that is due cannot be discarded](effects/due-outcome-cannot-be-discarded.md) | fixed |
 | [A planned stop dropped a keyed provider's refusals](effects/planned-stop-drops-keyed-declines.md) | fixed |
 | [A planned stop drops keyed refusals beyond 8 MiB](effects/planned-stop-drops-large-declines.md) | fixed |
+| [A product's ID passed for another operation](effects/stripe-product-named-tokens-is-refused-though-changed.md) | fixed |
 | [A provider that closed idle connections soon got no calls from a distant group](effects/new-connection-waits-two-round-trips.md) | fixed |
 | [A provider's true answer was taken for a page](effects/true-answer-is-taken-for-a-page.md) | fixed |
 | [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
@@ -295,6 +303,7 @@
 | [A refusal freed a key that was claimed in the old form](effects/refusal-frees-an-old-claim.md) | fixed |
 | [A refused repeat took a turn](effects/refused-repeat-takes-a-turn.md) | fixed |
 | [A release with nothing to release stopped the calls](effects/repeated-release-stops-calls.md) | fixed |
+| [A removal that Stripe had only staged read as done](effects/stripe-staged-item-removal-reads-as-done.md) | fixed |
 | [A repeat at a new host overtook a running equal call](effects/moved-repeat-overtakes-a-running-call.md) | fixed |
 | [A repeat paid again at a new account](effects/repeat-pays-again-at-a-new-account.md) | fixed |
 | [A repeat that waited paid again](effects/waiting-repeat-pays-again.md) | fixed |
@@ -330,6 +339,7 @@
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed each new connection was kept again](effects/address-that-closes-during-a-hold-is-kept.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
+| [An authentication at Adyen read as a payment](effects/adyen-authentication-alone-ships-the-goods.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
 | [An effect could be given up while an equal keyed call ran](effects/resolve-ignores-an-equal-call.md) | fixed |
 | [An effect could fall into doubt between a look and a resolve](effects/resolve-misses-a-new-doubt.md) | fixed |
@@ -398,6 +408,7 @@
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
+| [The manual's refunds missed the events that undo them](effects/manuals-refunds-miss-their-reversals.md) | fixed |
 | [Tracing rewrote a call's own header](effects/tracing-rewrites-a-calls-own-header.md) | fixed |
 | [Two clashes with one key read as successes](effects/two-clashes-with-one-key-read-as-success.md) | fixed |
 | [Two equal DELETEs with one chosen key were never sent](effects/equal-deletes-are-never-sent.md) | fixed |
@@ -484,6 +495,7 @@
 | [A refused HTTP/2 stream made an effect act twice](network/stream-refused-after-forwarding.md) | fixed |
 | [A wait that was sent again outlasted its deadline](network/client-wait-outlasts-its-deadline.md) | fixed |
 | [A whole TLS reply was flagged as cut](network/whole-tls-reply-loses-its-body.md) | fixed |
+| [An empty idempotency key in quotes dropped a command](network/empty-quoted-idempotency-key-drops-a-command.md) | fixed |
 | [Another body got the first answer](network/other-body-same-fingerprint.md) | fixed |
 | [Between a move and its `nodes add`, nodes answer 503 while every check passes](network/ready-while-forwards-fail.md) | fixed |
 | [Clients moved to another cluster](network/clients-defect-to-another-cluster.md) | fixed |
@@ -499,6 +511,7 @@
 | [The HTTP/2 server took any header name](network/http2-header-names-unchecked.md) | fixed |
 | [The Java client said that a committed command was not applied](network/client-says-not-applied-behind-haproxy.md) | fixed |
 | [The TypeScript client missed a successor at a new address](network/typescript-client-misses-a-fail-over.md) | fixed |
+| [The TypeScript client sent a command after saying that it never ran](network/client-sends-a-command-after-saying-it-never-ran.md) | fixed |
 | [The TypeScript client spent a whole deadline on a dead connection](network/typescript-client-waits-on-a-dead-connection.md) | fixed |
 | [The TypeScript client still moved to a stranger at its only seed](network/typescript-client-still-defects.md) | fixed |
 | [The client token can make any call through the built-in outbox](network/client-token-chooses-its-calls.md) | fixed |
@@ -860,6 +873,7 @@
 | Page | Status |
 |---|---|
 | [A copy through a Map loses its record's renames](values/copy-through-a-map-loses-its-renames.md) | accepted |
+| [A Buffer was sent as an object](values/typescript-sends-a-buffer-as-an-object.md) | fixed |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
@@ -885,6 +899,7 @@
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
+| [A long fraction was joined to a total as text](values/long-fraction-is-joined-to-a-total.md) | fixed |
 | [A message turned false into true](values/message-turns-false-into-true.md) | fixed |
 | [A message's 1 or "true" ran as a boolean](values/messages-number-runs-as-a-boolean.md) | fixed |
 | [A message's sorted set lost its comparator](values/message-loses-its-comparator.md) | fixed |

@@ -78,6 +78,7 @@
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
 | [A reply is final only if it is listed for its operation](effects/final-only-if-listed.md) | in force |
+| [A reply is final only if the provider then does nothing more](effects/final-means-nothing-more.md) | in force |
 | [A straight path for calls that succeed](effects/straight-path.md) | in force |
 | [An action belongs to one key, and is emitted once](effects/emitting-an-action-once.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
