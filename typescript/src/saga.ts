@@ -17,7 +17,7 @@ interface Progress {
   refused: string[];
 }
 
-/** A run that starts a step and then purges its key leaves that step uncounted. */
+/** In earlier releases, a purge left the steps of its own run uncounted. */
 function stillOpen(beforeAnswer: Progress): number {
   return Math.max(0, beforeAnswer.open - 1);
 }
@@ -91,7 +91,7 @@ export class Saga {
         const it = this.#goingForward(tx);
         if ("destination" in effect) tx.call(effect);
         else tx.send(effect);
-        this.#save(tx, { ...it, open: it.open + 1 });
+        this.#countOpen(tx, it, 1);
       },
       with: (effect) => ({ step: name, effect }),
     };
@@ -136,7 +136,7 @@ export class Saga {
           };
         });
         tx.emitJoined(effects, false);
-        this.#save(tx, { ...it, open: it.open + parts.length });
+        this.#countOpen(tx, it, parts.length);
       },
     };
   }
@@ -178,10 +178,15 @@ export class Saga {
   /** Stores the undo of a success. */
   #count(tx: Transaction, it: Progress, { step, origin, outcome }: Answered): Progress {
     if (outcome.state !== "succeeded") return { ...it, open: stillOpen(it) };
-    const record = stored(tx, { ...immediate(this.#stepNamed(step).undo(tx, outcome)), context: step }, origin);
-    tx.check({ ...record.effect, handler: this.#name });
-    tx.put(`${this.#name}/${it.done}`, record);
+    const undo = { ...immediate(this.#stepNamed(step).undo(tx, outcome)), context: step };
+    tx.put(`${this.#name}/${it.done}`, stored(tx, undo, this.#name, origin));
     return { ...it, open: stillOpen(it), done: it.done + 1 };
+  }
+
+  /** A run's own steps outlast its purge, so they are counted again then. */
+  #countOpen(tx: Transaction, it: Progress, started: number): void {
+    this.#save(tx, { ...it, open: it.open + started });
+    tx.afterPurge(() => this.#countOpen(tx, this.#progressOf(tx), started));
   }
 
   #stepNamed(name: string) {
@@ -200,20 +205,37 @@ export class Saga {
   #goBack(tx: Transaction, it: Progress): void {
     if (it.open > 0) {
       this.#save(tx, it);
-    } else if (it.done > 0) {
-      const last = `${this.#name}/${it.done - 1}`;
+      return;
+    }
+    const refused = [...it.refused];
+    for (let number = it.done - 1; number >= 0; number--) {
+      const last = `${this.#name}/${number}`;
       const record = tx.get<Stored>(last);
       if (record === undefined) throw new Error(`the record ${last} is missing`);
       tx.delete(last);
-      if (isSpent(tx, record)) {
-        this.#goBack(tx, { ...it, done: it.done - 1, refused: [...it.refused, record.effect.context ?? ""] });
-      } else {
+      if (!isSpent(tx, record)) {
         emit(tx, record, this.#name);
-        this.#save(tx, { ...it, open: 1, done: it.done - 1 });
+        this.#save(tx, { ...it, open: 1, done: number, refused });
+        // A purge ends the saga, so nothing then awaits this undo's answer.
+        tx.afterPurge(() => emit(tx, record, undefined));
+        return;
       }
-    } else {
-      tx.delete(this.#name);
-      immediate(this.onUndone(tx, it.refused));
+      refused.push(record.effect.context ?? "");
+      this.#readAhead(tx, number, refused.length - it.refused.length);
+    }
+    tx.delete(this.#name);
+    immediate(this.onUndone(tx, refused));
+  }
+
+  /**
+   * Each record and each name that a run is the first to ask for costs another run, of which there are only 64. So
+   * whenever the number of spent undos has doubled, it asks for as many again.
+   */
+  #readAhead(tx: Transaction, below: number, spent: number): void {
+    if (!Number.isInteger(Math.log2(spent))) return;
+    for (let number = below - 1; number >= Math.max(0, below - spent); number--) {
+      const record = tx.get<Stored>(`${this.#name}/${number}`);
+      if (record !== undefined) isSpent(tx, record);
     }
   }
 

@@ -24,6 +24,7 @@ interface Emitted {
   send?: Message;
   handler?: string;
   context?: string;
+  origin?: string;
   joins?: number;
   waitsForAll?: boolean;
 }
@@ -73,7 +74,7 @@ const MOST_EFFECTS = 64;
 /**
  * One application with its records in memory, for tests. Each effect waits until the test answers it, so a test can try
  * any outcomes in any order. A run that throws changes nothing. Unlike a node, it lets no record expire, and checks
- * only a call's destination, its `once` name and the number of effects.
+ * only a call's destination and `once` name, an effect's context, and the number of effects.
  */
 export class Sandbox {
   readonly #records = new Map<string, Map<string, unknown>>();
@@ -267,8 +268,12 @@ export class Sandbox {
   }
 
   #check({ effects, check = [] }: Decision, emitted: readonly string[]): void {
-    if (effects.length > MOST_EFFECTS) throw new RangeError(`a run may emit at most ${MOST_EFFECTS} effects`);
-    for (const { call } of [...effects, ...check]) {
+    const stored = effects.filter((it) => it.origin !== undefined).length;
+    if (Math.max(stored, effects.length - stored) > MOST_EFFECTS) {
+      throw new RangeError(`a run may emit at most ${MOST_EFFECTS} effects`);
+    }
+    for (const { call, context = "" } of [...effects, ...check]) {
+      if (/\p{Surrogate}/u.test(context)) throw Refusal.invalid("an effect's context has half of a surrogate pair");
       if (call && !this.destinations.includes(call.destination)) {
         throw new Error(`the cluster has no destination named ${call.destination}`);
       }

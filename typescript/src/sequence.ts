@@ -24,20 +24,23 @@ export class Sequence {
 
   /**
    * Emits a call or a message in its turn. A `once` name that the key has emitted fails this run. If the key emits it
-   * while the call waits, the call is dropped.
+   * while the call waits, the call is dropped. A purge erases the effects that earlier runs have queued.
    */
   emit(tx: Transaction, effect: Waiting): void {
-    const record = stored(tx, effect);
+    this.#enqueue(tx, stored(tx, effect, this.name));
+  }
+
+  #enqueue(tx: Transaction, record: Stored): void {
     const queue = tx.get<Queue>(this.name);
     if (queue === undefined) {
       tx.put(this.name, { next: 0, end: 0 });
       emit(tx, record, this.name);
     } else {
       if (isSpent(tx, record)) throw Refusal.conflict("this key has emitted that once name already");
-      tx.check({ ...record.effect, handler: this.name });
       tx.put(this.name, { next: queue.next, end: queue.end + 1 });
       tx.put(`${this.name}/${queue.end}`, record);
     }
+    tx.afterPurge(() => this.#enqueue(tx, record));
   }
 
   /** @internal */

@@ -11,6 +11,11 @@ import {
   type Transaction,
 } from "./transaction.js";
 
+/** Such an effect is in the line of the run that has it checked, whichever run emits it. */
+function isOfSequence({ handler }: Call | Message): boolean {
+  return handler?.startsWith("~sequence/") ?? false;
+}
+
 /** @internal Passes a run's decisions on, and notes those that its history and its lists need. */
 export class TrackedRun implements Transaction {
   readonly key: string;
@@ -65,12 +70,12 @@ export class TrackedRun implements Transaction {
 
   call(call: Call): void {
     this.tx.call(call);
-    this.#noteEmitted(call);
+    if (!isOfSequence(call)) this.#noteEmitted(call);
   }
 
   send(message: Message): void {
     this.tx.send(message);
-    this.#noteEmitted(message);
+    if (!isOfSequence(message)) this.#noteEmitted(message);
   }
 
   emitJoined(effects: readonly (Call | Message)[], waitsForAll: boolean): void {
@@ -112,6 +117,11 @@ export class TrackedRun implements Transaction {
 
   check(effect: Call | Message): void {
     this.tx.check(effect);
+    if (isOfSequence(effect)) this.#noteEmitted(effect);
+  }
+
+  afterPurge(step: () => void): void {
+    this.tx.afterPurge(step);
   }
 
   newOrigin(): string {

@@ -130,6 +130,11 @@ export interface Transaction extends Records {
   /** Fails this run if the cluster could not send such an effect, and emits nothing. */
   check(effect: Call | Message): void;
   /**
+   * For a library whose effects must outlast a `purge` by the run that emits them: has the next one, if this run makes
+   * any, end with this step. A purge first takes back the run's effects of sequences, and its undos.
+   */
+  afterPurge(step: () => void): void;
+  /**
    * For a library that stores an effect for a later run to emit. Each call gives another origin, to be stored with one
    * effect. What follows its last slash begins that effect's `once` name, unless it has its own.
    */
@@ -155,6 +160,9 @@ export function millisOf(duration: Duration): number {
 const LONG_AGO = new Date(0);
 const MOST_JOINED = 32;
 
+/** The handlers whose effects have waited in records: a sequence's, and that of a saga's undos. */
+const RELEASES_STORED = /^~(sequence\/|saga\/[^/]*$)/;
+
 /** @internal One run's transaction. It copies each value when it gets it, so that later changes do not count. */
 export class Run implements Transaction {
   readonly read = new Set<string>();
@@ -171,6 +179,7 @@ export class Run implements Transaction {
   readonly #checked: string[] = [];
   readonly #onceNames = new Set<string>();
   readonly #cancelled = new Set<string>();
+  readonly #afterPurge: (() => void)[] = [];
   #nextOrigin: string | undefined;
   #origins = 0;
   #turn: number | undefined;
@@ -218,6 +227,17 @@ export class Run implements Transaction {
     this.#use("");
     this.#purges = true;
     for (const own of [this.#writes, this.#lifetimes, this.#timers]) own.clear();
+    for (const json of this.#effects.splice(0)) {
+      const { handler = "", call } = parseJson(json) as { handler?: string; call?: Call };
+      if (!RELEASES_STORED.test(handler)) this.#effects.push(json);
+      else if (call?.once !== undefined) this.#onceNames.delete(call.once);
+    }
+    for (const step of this.#afterPurge.splice(0)) step();
+  }
+
+  afterPurge(step: () => void): void {
+    this.#use("");
+    this.#afterPurge.push(step);
   }
 
   keep(name: string): void {

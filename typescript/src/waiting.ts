@@ -13,8 +13,8 @@ export interface Stored {
   origin: string;
 }
 
-/** @internal The effect as a record, for a later run to emit. */
-export function stored(tx: Transaction, effect: Waiting, origin = tx.newOrigin()): Stored {
+/** @internal The effect as a record, for a later run to emit. This run fails if that one would. */
+export function stored(tx: Transaction, effect: Waiting, handler: string, origin = tx.newOrigin()): Stored {
   if (["handler", "name"].some((field) => Reflect.get(effect, field) !== undefined)) {
     throw new TypeError("an effect that waits its turn takes no handler or name");
   }
@@ -22,7 +22,9 @@ export function stored(tx: Transaction, effect: Waiting, origin = tx.newOrigin()
   if (Buffer.byteLength(json) > MOST_BYTES) {
     throw new RangeError(`an effect that waits its turn has at most ${MOST_BYTES} bytes`);
   }
-  return { effect: parseJson(json) as Waiting, origin };
+  const copy = parseJson(json) as Waiting;
+  tx.check({ ...copy, handler });
+  return { effect: copy, origin };
 }
 
 /** @internal Whether its key has emitted its `once` name, so that emitting it would fail the run. */
@@ -31,10 +33,17 @@ export function isSpent(tx: Transaction, { effect }: Stored): boolean {
 }
 
 /** @internal */
-export function emit(tx: Transaction, { effect, origin }: Stored, handler: string): void {
-  tx.actFor(origin);
-  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName(origin, effect), handler });
-  else tx.send({ ...effect, handler });
+export function emit(tx: Transaction, record: Stored, handler: string | undefined): void {
+  const { context, ...effect } = record.effect;
+  const then = handler === undefined ? {} : { handler, context: wellFormed(context) };
+  tx.actFor(record.origin);
+  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName(record.origin, effect), ...then });
+  else tx.send({ ...effect, ...then });
+}
+
+/** Below feature level 13, a node let a context be stored with half of a surrogate pair, which it cannot emit. */
+function wellFormed(context = ""): string {
+  return Buffer.from(context).toString();
 }
 
 /** As a generated key does, it covers the method and path, which may differ in another history's run. */

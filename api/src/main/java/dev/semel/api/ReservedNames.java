@@ -34,6 +34,12 @@ public final class ReservedNames {
 
   private static final Pattern TIMED = Pattern.compile("~(saga|schedule|signal|workflow)/");
 
+  private static final Pattern BOOKKEEPING =
+      Pattern.compile("~((await|h|join|saga|schedule|sequence|signal|workflow)/|lists$)");
+
+  static final String SEQUENCE = "~sequence/";
+  static final String SAGA = "~saga/";
+
   private ReservedNames() {}
 
   /**
@@ -41,7 +47,26 @@ public final class ReservedNames {
    * it. So its timer is stuck if it refuses, and its outcome cannot be discarded.
    */
   public static boolean isOfLibrary(String handler) {
-    return LIBRARIES.matcher(handler).lookingAt();
+    return handler.startsWith("~") && LIBRARIES.matcher(handler).lookingAt();
+  }
+
+  /** Whether a handler's effects have waited in records: a sequence's, or a saga's undos. */
+  public static boolean releasesStored(String handler) {
+    return handler.startsWith(SEQUENCE)
+        || (handler.startsWith(SAGA) && handler.indexOf('/', SAGA.length()) < 0);
+  }
+
+  /** Whether a stored effect may wait for one with this handler: those, and a saga's steps. */
+  public static boolean mayHoldUpOthers(String handler) {
+    return handler.startsWith("~")
+        && (handler.startsWith(SEQUENCE)
+            || handler.startsWith(SAGA)
+            || handler.startsWith("~saga-join/"));
+  }
+
+  /** Whether a record is one that libraries keep for themselves. No chain need keep it. */
+  public static boolean isBookkeeping(String record) {
+    return BOOKKEEPING.matcher(record).lookingAt();
   }
 
   /** Whether a record is of a library that lets timing decide in which run a handler is called. */

@@ -50,7 +50,7 @@ public final class Saga {
     public void start(Transaction tx, Effect effect, String context) {
       Progress it = goingForward(tx);
       tx.emit(cancellable(effect).then(name + "/" + stepName, context));
-      save(tx, new Progress(it.open + 1, it.done, false, it.refused));
+      countOpen(tx, it, 1);
     }
 
     /** This step as one of several, for {@link Steps#start}. */
@@ -78,7 +78,8 @@ public final class Saga {
       int done = it.done;
       if (outcome.succeeded()) {
         tx.put(
-            name + "/" + done++, WaitingEffect.of(tx, undo.apply(tx, outcome), stepName, origin));
+            name + "/" + done++,
+            WaitingEffect.of(tx, undo.apply(tx, outcome), name, stepName, origin));
       }
       return new Progress(stillOpen(it), done, it.isUndoing, it.refused);
     }
@@ -111,7 +112,7 @@ public final class Saga {
         effects.add(cancellable(part.effect).then(handler, context));
       }
       tx.emitJoined(effects, false);
-      save(tx, new Progress(it.open + parts.size(), it.done, false, it.refused));
+      countOpen(tx, it, parts.size());
     }
   }
 
@@ -127,7 +128,7 @@ public final class Saga {
   private Saga(Registry registry, String label, BiConsumer<Transaction, List<String>> onUndone) {
     this.registry = registry;
     this.label = label;
-    this.name = "~saga/" + label;
+    this.name = ReservedNames.SAGA + label;
     this.onUndone = onUndone;
   }
 
@@ -209,6 +210,12 @@ public final class Saga {
     return effect.targetKey() == null ? effect.named(name) : effect;
   }
 
+  /** A run's own steps outlast its purge, so they are counted again then. */
+  private void countOpen(Transaction tx, Progress it, int started) {
+    save(tx, new Progress(it.open + started, it.done, false, it.refused));
+    tx.afterPurge(() -> countOpen(tx, progressOf(tx), started));
+  }
+
   private Progress goingForward(Records records) {
     Progress it = progressOf(records);
     Refusal.conflictIf(it.isUndoing, "the " + label + " is being undone");
@@ -254,7 +261,7 @@ public final class Saga {
     goBack(tx, new Progress(stillOpen(it), it.done, true, refused));
   }
 
-  /** A run that starts a step and then purges its key leaves that step uncounted. */
+  /** Below feature level 13, a purge left the steps of its own run uncounted. */
   private static int stillOpen(Progress beforeAnswer) {
     return Math.max(0, beforeAnswer.open - 1);
   }
@@ -262,20 +269,23 @@ public final class Saga {
   private void goBack(Transaction tx, Progress it) {
     if (it.open > 0) {
       save(tx, it);
-    } else if (it.done > 0) {
-      String last = name + "/" + (it.done - 1);
-      WaitingEffect undo = tx.get(last, WaitingEffect.class).orElseThrow();
-      tx.delete(last);
-      if (undo.isSpent(tx)) {
-        goBack(tx, new Progress(0, it.done - 1, true, with(it.refused, undo.context())));
-      } else {
-        undo.emit(tx, name);
-        save(tx, new Progress(1, it.done - 1, true, it.refused));
-      }
-    } else {
-      tx.delete(name);
-      onUndone.accept(tx, it.refused);
+      return;
     }
+    List<String> refused = new ArrayList<>(it.refused);
+    for (int number = it.done - 1; number >= 0; number--) {
+      WaitingEffect undo = tx.get(name + "/" + number, WaitingEffect.class).orElseThrow();
+      tx.delete(name + "/" + number);
+      if (!undo.isSpent(tx)) {
+        undo.emit(tx, name);
+        save(tx, new Progress(1, number, true, refused));
+        // A purge ends the saga, so nothing then awaits this undo's answer.
+        tx.afterPurge(() -> undo.emit(tx, null));
+        return;
+      }
+      refused.add(undo.context());
+    }
+    tx.delete(name);
+    onUndone.accept(tx, List.copyOf(refused));
   }
 
   private static List<String> with(List<String> steps, String step) {

@@ -13,7 +13,7 @@ public final class Sequence {
   private final String name;
 
   private Sequence(String name) {
-    this.name = "~sequence/" + name;
+    this.name = ReservedNames.SEQUENCE + name;
   }
 
   /**
@@ -42,8 +42,8 @@ public final class Sequence {
    * the call is dropped. A call without one is given one as it is queued, so that its idempotency
    * key does not depend on which run emits it.
    *
-   * <p>The body has at most 256 KiB, and a message's input is written as for a provider. A purge
-   * erases the waiting effects, and what the key emits afterwards may overtake the open one.
+   * <p>The body has at most 256 KiB. A purge erases the effects that earlier runs have queued, and
+   * later ones may overtake the open one.
    */
   public void emit(Transaction tx, Effect effect) {
     emit(tx, effect, "");
@@ -51,17 +51,21 @@ public final class Sequence {
 
   /** The same, with a {@linkplain Outcome#context context} for the sequence's handler. */
   public void emit(Transaction tx, Effect effect, String context) {
-    WaitingEffect stored = WaitingEffect.of(tx, effect, context);
+    enqueue(tx, WaitingEffect.of(tx, effect, name, context, tx.newOrigin()));
+  }
+
+  private void enqueue(Transaction tx, WaitingEffect stored) {
     Queue queue = tx.get(name, Queue.class).orElse(null);
     if (queue == null) {
       tx.put(name, new Queue(0, 0));
       stored.emit(tx, name);
     } else {
       Refusal.conflictIf(
-          stored.isSpent(tx), "this key has emitted " + effect.onceName() + " already");
+          stored.isSpent(tx), "this key has emitted " + stored.onceName() + " already");
       tx.put(name, new Queue(queue.next, queue.end + 1));
       tx.put(name + "/" + queue.end, stored);
     }
+    tx.afterPurge(() -> enqueue(tx, stored));
   }
 
   private void advance(Transaction tx) {

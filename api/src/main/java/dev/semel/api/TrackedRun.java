@@ -70,7 +70,14 @@ final class TrackedRun implements Transaction, State.Watcher {
   @Override
   public void emit(Effect effect) {
     tx.emit(effect);
-    noteEmitted(effect);
+    if (!isOfSequence(effect)) {
+      noteEmitted(effect);
+    }
+  }
+
+  /** Such an effect is in the line of the run that has it checked, whichever run emits it. */
+  private static boolean isOfSequence(Effect effect) {
+    return effect.handler() != null && effect.handler().startsWith(ReservedNames.SEQUENCE);
   }
 
   @Override
@@ -148,6 +155,19 @@ final class TrackedRun implements Transaction, State.Watcher {
   @Override
   public void check(Effect effect) {
     tx.check(effect);
+    if (isOfSequence(effect)) {
+      noteEmitted(effect);
+    }
+  }
+
+  @Override
+  public byte[] bodyOf(Effect effect) {
+    return tx.bodyOf(effect);
+  }
+
+  @Override
+  public void afterPurge(Runnable step) {
+    tx.afterPurge(step);
   }
 
   @Override

@@ -98,6 +98,18 @@ public interface Transaction extends Records {
    */
   void check(Effect effect);
 
+  /** For a library that stores an effect: its body or input, as {@link #emit} would write it. */
+  default byte[] bodyOf(Effect effect) {
+    return toJson(effect.body());
+  }
+
+  /**
+   * For a library whose effects must outlast a {@link #purge} by the run that emits them: has the
+   * next one, if this run makes any, end with this step. A purge first takes back the run's effects
+   * of sequences, and its undos.
+   */
+  default void afterPurge(Runnable step) {}
+
   /**
    * For a library that stores an effect for a later run to emit, as {@link Sequence} does. Each
    * call gives another <i>origin</i>, to be stored with one effect. What follows its last slash is

@@ -24,34 +24,34 @@ record WaitingEffect(
   private static final int MOST_BYTES = 256 << 10;
   private static final int LONGEST_CONTEXT = 1024;
 
-  static WaitingEffect of(Transaction tx, Effect effect, String context) {
-    return of(tx, effect, context, tx.newOrigin());
-  }
-
-  static WaitingEffect of(Transaction tx, Effect effect, String context, String origin) {
+  /** Fails this run if {@link #emit} would fail a later one. */
+  static WaitingEffect of(
+      Transaction tx, Effect effect, String handler, String context, String origin) {
     if (effect.handler() != null || effect.name() != null) {
       throw new IllegalArgumentException("an effect that waits its turn takes no then or named");
     } else if (context.length() > LONGEST_CONTEXT || !UTF_8.newEncoder().canEncode(context)) {
       throw new IllegalArgumentException(
           "its context must be text of at most " + LONGEST_CONTEXT + " characters");
     }
-    tx.check(effect);
-    byte[] body = tx.toJson(effect.body());
+    byte[] body = tx.bodyOf(effect);
     if (body.length > MOST_BYTES) {
       throw new IllegalArgumentException(
           "an effect that waits its turn has a body of at most " + MOST_BYTES + " bytes");
     }
-    return new WaitingEffect(
-        effect.destination(),
-        effect.path(),
-        body,
-        context,
-        effect.targetKey(),
-        effect.deadline(),
-        effect.method(),
-        effect.headers(),
-        effect.onceName(),
-        origin);
+    WaitingEffect stored =
+        new WaitingEffect(
+            effect.destination(),
+            effect.path(),
+            body,
+            context,
+            effect.targetKey(),
+            effect.deadline(),
+            effect.method(),
+            effect.headers(),
+            effect.onceName(),
+            origin);
+    tx.check(stored.toEffect(handler, effect.onceName()));
+    return stored;
   }
 
   /** Whether its key has emitted its {@code once} name, so that emitting it would fail the run. */
@@ -59,21 +59,24 @@ record WaitingEffect(
     return onceName != null && tx.hasEmitted(onceName);
   }
 
-  void emit(Transaction tx, String handler) {
+  void emit(Transaction tx, @Nullable String handler) {
     tx.actFor(origin);
-    tx.emit(
-        new Effect(
-            destination,
-            path,
-            body,
-            handler,
-            context,
-            targetKey,
-            null,
-            deadline,
-            method,
-            headers,
-            onceName == null && targetKey == null ? ownName() : onceName));
+    tx.emit(toEffect(handler, onceName == null && targetKey == null ? ownName() : onceName));
+  }
+
+  private Effect toEffect(@Nullable String handler, @Nullable String once) {
+    return new Effect(
+        destination,
+        path,
+        body,
+        handler,
+        handler == null ? "" : context,
+        targetKey,
+        null,
+        deadline,
+        method,
+        headers,
+        once);
   }
 
   /** As a generated key does, it covers the method and path, which another history may change. */

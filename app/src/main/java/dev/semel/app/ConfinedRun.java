@@ -102,11 +102,16 @@ public abstract class ConfinedRun {
   }
 
   /**
-   * For a built-in handler that goes on with what a client was promised. Nobody could mend its
-   * failure.
+   * For a built-in handler or a library's, which goes on with what a client was promised. Nobody
+   * could mend its failure.
    */
   public final void finishesAcceptedWork() {
     mostBytes = HandlerLimits.ACCEPTED_DECISION_BYTES;
+  }
+
+  /** Lets the run spend this much more, on something that is not its handler's own. */
+  final void allow(long bytes) {
+    decidedBytes -= bytes;
   }
 
   final void spend(long bytes) {

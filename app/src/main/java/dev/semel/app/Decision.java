@@ -131,6 +131,7 @@ public final class Decision<R> {
   final ArrayList<String> cancelled = new ArrayList<>();
   byte[] reply = NO_REPLY;
   boolean purges;
+  boolean stores;
 
   /** Those that the run has read or written, in the order of their first use. */
   public List<Touched<R>> records() {
@@ -165,6 +166,14 @@ public final class Decision<R> {
     return purges;
   }
 
+  /**
+   * Whether it may leave effects for another chain to emit: it has checked one, or begun to undo a
+   * saga that has open steps.
+   */
+  public boolean stores() {
+    return stores;
+  }
+
   /** Whether it begins anything from which a call can follow. */
   public boolean needsKeys() {
     boolean needs = !effects.isEmpty();
@@ -190,5 +199,6 @@ public final class Decision<R> {
     cancelled.clear();
     reply = NO_REPLY;
     purges = false;
+    stores = false;
   }
 }

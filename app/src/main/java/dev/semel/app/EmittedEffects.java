@@ -3,6 +3,7 @@ package dev.semel.app;
 import static dev.semel.app.ConfinedRun.utf8Length;
 
 import dev.semel.api.Effect;
+import dev.semel.api.ReservedNames;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.format.AppKey;
@@ -24,6 +25,9 @@ final class EmittedEffects {
   private final List<String> cancelled;
   private @Nullable RunOrigin nextOrigin;
 
+  /** How many have an origin. A library emits those by itself, so they are counted apart. */
+  private int stored;
+
   EmittedEffects(ConfinedRun run, AppKey appKey, Decision<?> into) {
     this.run = run;
     this.appKey = appKey;
@@ -42,25 +46,46 @@ final class EmittedEffects {
   void add(
       Effect effect, byte[] json, @Nullable Shape shape, String key, @Nullable JoinPlace join) {
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
-    if (emitted.size() == most) {
+    if ((nextOrigin == null ? emitted.size() - stored : stored) == most) {
       throw run.violated(new OverLimit("a handler may emit at most " + most + " effects"));
     }
-    String handler = Objects.requireNonNullElse(effect.handler(), "");
     byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
+    Emitted next = build(effect, body, shape, key, join);
+    run.spend(bytesOf(next));
+    emitted.add(next);
+    stored += nextOrigin == null ? 0 : 1;
+    nextOrigin = null;
+  }
+
+  /** Throws all that {@link #add} would in a run with nothing else in it. */
+  void check(Effect effect, byte[] json, @Nullable Shape shape) {
+    run.checkWithinLimit(bytesOf(build(effect, json, shape, "", null)));
+  }
+
+  /** A purge erases the records that these would go on with. Their libraries emit them anew. */
+  void takeBackStored() {
+    emitted.removeIf(it -> ReservedNames.releasesStored(it.intent().handler()));
+    stored = (int) emitted.stream().filter(it -> it.origin() != null).count();
+  }
+
+  private Emitted build(
+      Effect effect, byte[] body, @Nullable Shape shape, String key, @Nullable JoinPlace join) {
+    String handler = Objects.requireNonNullElse(effect.handler(), "");
     Intent intent =
         new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect), shape);
-    run.spend(
-        utf8Length("an outcome handler's name", handler)
-            + utf8Length("an effect's context", intent.context())
-            + intent.path().length()
-            + key.length()
-            + intent.shapeBytes()
-            + intent.body().length);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
-    run.spend(target == null ? 0 : target.prefix().length);
-    emitted.add(
-        new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin, join));
-    nextOrigin = null;
+    return new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin, join);
+  }
+
+  private static long bytesOf(Emitted effect) {
+    Intent intent = effect.intent();
+    return utf8Length("an outcome handler's name", intent.handler())
+        + utf8Length("an effect's context", intent.context())
+        + intent.path().length()
+        + intent.idempotencyKey().length()
+        + intent.shapeBytes()
+        + intent.body().length
+        + (effect.target() == null ? 0 : effect.target().prefix().length);
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */

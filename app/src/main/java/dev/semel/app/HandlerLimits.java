@@ -11,8 +11,9 @@ public final class HandlerLimits {
   public static final int DECISION_BYTES = 1 << 20;
 
   /**
-   * The same for the built-in outbox, once it has accepted the work. Following 64 effects pays for
-   * the longest key six times each, beside their bodies and fills, which encoding can triple.
+   * The same for the built-in outbox and the libraries, once they have accepted the work. Following
+   * 64 effects pays for the longest key six times each, beside their bodies and fills, which
+   * encoding can triple.
    */
   static final int ACCEPTED_DECISION_BYTES = 4 << 20;
 

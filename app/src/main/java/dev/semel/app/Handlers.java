@@ -248,6 +248,7 @@ public final class Handlers {
       return null;
     }
     return transaction -> {
+      raiseLimitIfLibrary(transaction, effect);
       handler.handle(transaction, new GivenOutcome(answer, effect.context(), isOfMessage, 0));
       return NO_REPLY;
     };
@@ -260,12 +261,19 @@ public final class Handlers {
       return null;
     }
     return transaction -> {
+      raiseLimitIfLibrary(transaction, effect);
       Outcome due = gathering.gather(transaction);
       if (due != null) {
         handler.handle(transaction, due);
       }
       return NO_REPLY;
     };
+  }
+
+  private static void raiseLimitIfLibrary(Transaction transaction, Intent effect) {
+    if (ReservedNames.isOfLibrary(effect.handler()) && transaction instanceof WriteSet<?> run) {
+      run.finishesAcceptedWork();
+    }
   }
 
   private @Nullable OutcomeHandler handlerOf(Intent effect) {

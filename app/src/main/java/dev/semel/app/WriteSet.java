@@ -20,6 +20,7 @@ import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.Shape;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -63,12 +64,14 @@ public final class WriteSet<R> extends ConfinedRun
   private @Nullable Set<String> askedNames;
   private @Nullable Instant now;
   private @Nullable String eventId;
+  private @Nullable List<Runnable> afterPurge;
 
   private Cause cause = Cause.CLIENT;
 
   /** Whether a jar's outcome handler will read the reply. */
   private boolean isReplyCarried;
 
+  private boolean hasLine;
   private int listedNames;
   private int origins;
   private int joins;
@@ -279,8 +282,7 @@ public final class WriteSet<R> extends ConfinedRun
 
   private void emit(Effect effect, String chosenKey, @Nullable JoinPlace join) {
     HandlerStack.requireSomeRoom();
-    byte[] json =
-        effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
+    byte[] json = sentBodyOf(effect);
     Shape shape = checkEffect(effect);
     String onceName = effect.onceName();
     if (onceName != null && hasEmitted(onceName)) {
@@ -337,7 +339,13 @@ public final class WriteSet<R> extends ConfinedRun
     effects().nextIsOf(RunOrigin.parse(origin));
   }
 
-  private byte[] bodyOf(Effect effect) {
+  private byte[] sentBodyOf(Effect effect) {
+    return effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
+  }
+
+  @Override
+  public byte[] bodyOf(Effect effect) {
+    HandlerStack.requireSomeRoom();
     return effect.targetKey() != null && askOwner(() -> owner.isJar(effect.destination()))
         ? Codecs.writeInput(
             effect.body(), askOwner(() -> owner.inputOf(effect.destination(), effect.path())))
@@ -354,6 +362,20 @@ public final class WriteSet<R> extends ConfinedRun
     if (partialReads != null) {
       partialReads.onPurged();
     }
+    if (effects != null) {
+      effects.takeBackStored();
+    }
+    List<Runnable> steps = Objects.requireNonNullElse(afterPurge, List.of());
+    afterPurge = null;
+    steps.forEach(Runnable::run);
+  }
+
+  @Override
+  public void afterPurge(Runnable step) {
+    HandlerStack.requireSomeRoom();
+    checkRunning();
+    afterPurge = Objects.requireNonNullElseGet(afterPurge, ArrayList::new);
+    afterPurge.add(step);
   }
 
   @Override
@@ -361,6 +383,7 @@ public final class WriteSet<R> extends ConfinedRun
     HandlerStack.requireSomeRoom();
     checkRunning();
     effects().cancel(name);
+    decision.stores |= ReservedNames.releasesStored(name);
   }
 
   private EmittedEffects effects() {
@@ -373,7 +396,10 @@ public final class WriteSet<R> extends ConfinedRun
   @Override
   public void check(Effect effect) {
     HandlerStack.requireSomeRoom();
-    checkEffect(effect);
+    byte[] json = sentBodyOf(effect);
+    Shape shape = checkEffect(effect);
+    effects().check(effect, json, shape);
+    decision.stores = true;
   }
 
   private @Nullable Shape checkEffect(Effect effect) {
@@ -527,6 +553,12 @@ public final class WriteSet<R> extends ConfinedRun
     int start = values.size() - length;
     // The value counts only once every rule has allowed it.
     values.truncate(start);
+    if (!hasLine && name.equals(ReservedNames.NEW_LINE)) {
+      // A history never holds a run back.
+      hasLine = true;
+      allow(
+          Math.min(appKey.prefix().length + name.length() + length, HandlerLimits.DECISION_BYTES));
+    }
     replace(name, length).write(values, start, length, lifetime);
     values.truncate(start + length);
   }

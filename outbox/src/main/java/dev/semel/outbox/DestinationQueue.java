@@ -52,7 +52,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -429,8 +429,8 @@ public final class DestinationQueue {
     return storedCommands.mayHold(commandId, nowNanos);
   }
 
-  void forEachCommandId(LongConsumer action) {
-    table.forEachCommandId(action);
+  void forEachOpenRow(Consumer<EffectRow> action) {
+    table.forEachOpenRow(action);
   }
 
   /** Starts what a commit or a flush has made possible. All else is left to the next tick. */

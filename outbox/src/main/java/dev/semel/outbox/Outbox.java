@@ -42,7 +42,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
   private final PrimaryPorts ports;
   private final DecisionLog log;
-  private final OpenCommands commands = new OpenCommands(this::forEachCommandId);
+  private final OpenCommands commands = new OpenCommands(this::forEachOpenRow);
   private final Cancellations cancellations;
   private final SendGate gate;
   private final EndedCalls ended;
@@ -458,8 +457,8 @@ public final class Outbox {
     return Stream.of(queues).map(DestinationQueue::report).toList();
   }
 
-  private void forEachCommandId(LongConsumer action) {
-    List.of(queues).forEach(queue -> queue.forEachCommandId(action));
+  private void forEachOpenRow(Consumer<EffectRow> action) {
+    List.of(queues).forEach(queue -> queue.forEachOpenRow(action));
   }
 
   private long mostOpenWithHandler() {

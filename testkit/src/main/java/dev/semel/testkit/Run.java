@@ -3,6 +3,7 @@ package dev.semel.testkit;
 import dev.semel.api.ReservedNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
+import dev.semel.app.Inherited;
 import dev.semel.app.RunOrigin;
 import dev.semel.app.RunOwner;
 import dev.semel.app.WriteSet;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Run implements RunOwner<Store.Name> {
   final Decision<Store.Name> decision = new Decision<>();
   final WriteSet<Store.Name> transaction;
+
+  /** Those of its chain. */
+  int hops;
+
   private final AppKey appKey;
   private final Store store;
   private final Handlers handlers;
@@ -40,7 +45,7 @@ final class Run implements RunOwner<Store.Name> {
 
   @Override
   public RunOrigin origin() {
-    return new RunOrigin(0, 0, 0, 0, "~" + UUID.randomUUID());
+    return new RunOrigin(0, 0, 0, 0, Inherited.NOTHING.withHops(hops), "~" + UUID.randomUUID());
   }
 
   @Override

@@ -248,6 +248,7 @@ public final class Sandbox {
     if (call.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       run.transaction.handlesOutcome();
+      run.hops = call.chain.hops();
       boolean isReply = call.targetKey().isPresent();
       JoinPlace join = call.effect.join();
       Function<Transaction, Object> handler =
@@ -282,6 +283,7 @@ public final class Sandbox {
         Run run =
             start(key, ValueJson.normalize(message.body(byte[].class)), command.destinations());
         run.transaction.handlesMessage(message.hasHandler());
+        run.hops = hops;
         Decision<Store.Name> decision = decide(run, command::run);
         apply(key, Chain.begin(hops), decision);
         message.delivered = ServiceAnswer.ofStatus(200, decision.reply(), false);
@@ -347,12 +349,15 @@ public final class Sandbox {
         store.set(record.row(), record.value(), record.lifetime());
       }
     }
+    Set<Store.Name> timersNames = before.namesWith(used);
+    if (before.areNamesUnknown()) {
+      store.namesOf(key).forEach(name -> timersNames.add(new Store.Name(key, name)));
+    }
     for (Decision.TimerChange<Store.Name> change : decision.timers()) {
       Instant due = Instant.ofEpochMilli(Math.max(change.dueMillis(), now().toEpochMilli() + 1));
       timers.compute(
           change.row(),
-          (_, _) ->
-              change.schedules() ? new Timer(key, due, change, before.namesWith(used)) : null);
+          (_, _) -> change.schedules() ? new Timer(key, due, change, timersNames) : null);
     }
     open.stream()
         .filter(
@@ -363,7 +368,8 @@ public final class Sandbox {
     decisions++;
     Chain chain = before.after(handlers.appKey(key), used);
     for (Decision.Emitted effect : decision.effects()) {
-      open.add(new Call(this, key, effect, chain, decisions));
+      Chain own = effect.origin() == null ? chain : Chain.ofStored(effect.origin());
+      open.add(new Call(this, key, effect, own, decisions));
       if (effect.onceName() != null) {
         store.onceNames.add(new Store.Name(key, effect.onceName()));
       }
@@ -378,7 +384,8 @@ public final class Sandbox {
     for (Call call : open) {
       if (call.hasHandler()) {
         names.addAll(call.chain.names());
-        if (call.chain.keepsWholeKey()) {
+        if (call.chain.keepsWholeKey()
+            || ReservedNames.mayHoldUpOthers(call.effect.intent().handler())) {
           wholeKeys.add(call.key());
         }
       }

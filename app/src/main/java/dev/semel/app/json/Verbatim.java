@@ -58,6 +58,15 @@ public record Verbatim(@JsonValue @JsonRawValue String json) {
         .getBytes(UTF_8);
   }
 
+  /**
+   * As {@link #bytes}, unless its escapes alone take it over a limit. Idempotency keys may hash
+   * those bytes, so what has always fitted must stay as it was.
+   */
+  public byte[] bytesWithin(int limit) {
+    byte[] escaped = bytes();
+    return escaped.length <= limit ? escaped : shortestBytes();
+  }
+
   private static Verbatim copy(JsonParser parser) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = GENERATORS.createGenerator(bytes)) {

@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters;
@@ -91,17 +92,22 @@ final class Answers {
             then));
   }
 
-  void toRepeat(IdempotencyRecord stored, long settleMillis, Consumer<GroupReply> then) {
+  void toRepeat(
+      AppKey appKey, IdempotencyRecord stored, long settleMillis, Consumer<GroupReply> then) {
     Consumer<GroupReply> held =
         waits(stored, settleMillis) ? then : holdOrRefuse(stored.body(), then);
     if (held != null) {
       counters.count(Event.REPEATED_COMMAND);
-      toCommand(stored, true, settleMillis, held);
+      toCommand(appKey, stored, true, settleMillis, held);
     }
   }
 
   void toCommand(
-      IdempotencyRecord stored, boolean repeated, long settleMillis, Consumer<GroupReply> then) {
+      AppKey appKey,
+      IdempotencyRecord stored,
+      boolean repeated,
+      long settleMillis,
+      Consumer<GroupReply> then) {
     GroupReply.Done reply =
         new GroupReply.Done(
             group,
@@ -120,7 +126,7 @@ final class Answers {
             settling.release(bytes);
             then.accept(answer);
           };
-      log.await(settlements.waiter(reply, stored.commandId(), settleMillis, held));
+      log.await(settlements.waiter(reply, appKey, stored.commandId(), settleMillis, held));
     } else {
       log.await(repeated ? Waiter.ofRead(reply, then) : Waiter.ofWrite(reply, then));
     }

@@ -240,7 +240,7 @@ final class Commands {
             Problem.PURGED,
             "this command has been answered, and its answer was purged with its key");
       } else if (request.isEvent() || stored.fingerprint().matches(request.name(), body)) {
-        answers.toRepeat(stored, request.settleMillis(), then);
+        answers.toRepeat(appKey, stored, request.settleMillis(), then);
       } else {
         fail(Problem.KEY_REUSED, "this idempotency key was used with another command or body");
       }
@@ -369,7 +369,7 @@ final class Commands {
       pending.write(recordRefs.getFirst(), out.array(), 0, out.size(), bucket);
       count++;
       counters.count(Event.COMMAND);
-      answers.toCommand(stored, false, request.settleMillis(), then);
+      answers.toCommand(appKey, stored, false, request.settleMillis(), then);
       log.sealIfFull();
     }
   }

@@ -129,7 +129,7 @@ record DecisionAdmission(
     boolean deletes = false;
     long lastingBytes = 0;
     for (Touched<RowRef> record : decision.records()) {
-      if (record.isWritten()) {
+      if (record.isWritten() && !LineNames.include(record)) {
         byte[] before = pending.read(record.row());
         deletes |= before != null && !record.hasValue();
         lastingBytes += record.length() - (before == null ? 0 : before.length);

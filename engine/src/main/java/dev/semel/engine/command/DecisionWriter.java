@@ -4,6 +4,7 @@ import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.Decision.Touched;
 import dev.semel.app.RunOrigin;
+import dev.semel.app.SharedEffects;
 import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purges;
@@ -38,7 +39,8 @@ record DecisionWriter(
     GroupMessages messages,
     Purges purges,
     TimerWriter timers,
-    Twins twins) {
+    Twins twins,
+    StoringCommands storing) {
   /**
    * Adds the writes and effects to the open entry, and the calls to the run. It may seal that entry
    * first, so nothing that must commit with them may have been added yet.
@@ -50,7 +52,7 @@ record DecisionWriter(
     if (pins != null) {
       pins.write();
     }
-    boolean continues = false;
+    boolean continues = decision.stores();
     for (int i = 0; i < decision.effects().size(); i++) {
       continues |= decision.effects().get(i).intent().hasHandler();
     }
@@ -60,6 +62,9 @@ record DecisionWriter(
       if (run.parent() != null) {
         outbox.watermark().onContinued(new Waiting.Chain(run.appKey(), kept));
       }
+    }
+    if (decision.stores()) {
+      noteStoring(run, commandId);
     }
     writeRecords(decision, pins);
     ListChange listChange = run.listChange();
@@ -97,6 +102,16 @@ record DecisionWriter(
         EffectRow call = rowOfCall(run, effect, queue, row, followOns);
         run.calls().add(new EmittedCall(queue, queue.emit(call, rowHashes, keys.chain()), call));
       }
+    }
+  }
+
+  /** The run may have no effect of its own that holds its ID and its records. */
+  private void noteStoring(HandlerRun run, long commandId) {
+    storing.add(SharedEffects.idOf(run.appKey()), commandId);
+    if (run.parent() == null) {
+      log.entry().useCommandId(commandId);
+    } else {
+      outbox.watermark().onStored(commandId);
     }
   }
 

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.api.Refusal;
 import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
+import dev.semel.app.ChainNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Touched;
 import dev.semel.app.Handlers;
+import dev.semel.app.Inherited;
 import dev.semel.app.RunOrigin;
 import dev.semel.app.RunOwner;
+import dev.semel.app.SharedEffects;
 import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
@@ -86,13 +89,7 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   private @Nullable LiveChain live;
 
-  /** Those of the message whose command began the chain, or 0. */
-  private int hops;
-
-  private boolean beganByTimer;
-
-  /** See {@link EffectField#TRACE}; or empty. */
-  private String trace = "";
+  private Inherited inherited = Inherited.NOTHING;
 
   /** See {@link EffectField#RESTART_MILLIS}; or 0. */
   private long restartMillis;
@@ -151,9 +148,7 @@ final class HandlerRun implements RunOwner<RowRef> {
     transaction = null;
     parent = null;
     live = null;
-    hops = 0;
-    beganByTimer = false;
-    trace = "";
+    inherited = Inherited.NOTHING;
     restartMillis = 0;
     namer = null;
     keys = null;
@@ -180,29 +175,27 @@ final class HandlerRun implements RunOwner<RowRef> {
   void follows(EffectRow effect, @Nullable LiveChain chain) {
     transaction().handlesOutcome();
     parent = effect;
-    trace = effect.fields().text(EffectField.TRACE);
     live = chain;
-    hops = (int) effect.fields().number(EffectField.HOPS);
-    beganByTimer = effect.fields().number(EffectField.TIMED) != 0;
+    inherited = Inherited.of(effect);
     restartMillis = timers.restart().earliestMillis(effect);
   }
 
   void continuesTrace(String traceparent) {
-    trace = traceparent;
+    inherited = inherited.withTrace(traceparent);
   }
 
   /** Makes this the run of a message's command. */
   void receives(int messageHops, int restartLead, boolean jarReadsReply) {
     transaction().handlesMessage(jarReadsReply);
     restartMillis = timers.restart().millisOfLead(restartLead);
-    hops = messageHops;
+    inherited = inherited.withHops(messageHops);
   }
 
   /** Makes this the run of a timer's command. */
   void fires(long timersRestartMillis) {
     transaction().handlesTimer();
     restartMillis = timersRestartMillis;
-    beganByTimer = true;
+    inherited = inherited.withFlag(Inherited.BY_TIMER);
   }
 
   void answersIn(RowRef row) {
@@ -271,7 +264,7 @@ final class HandlerRun implements RunOwner<RowRef> {
   }
 
   boolean followsUnknownNames() {
-    return parent != null && KeptNames.areUnknown(parent);
+    return parent != null && ChainNames.areUnknown(parent);
   }
 
   long restartMillis() {
@@ -357,21 +350,24 @@ final class HandlerRun implements RunOwner<RowRef> {
   /**
    * The fields of its next effect, whose keys must have been committed.
    *
-   * @param kept what an effect with a handler keeps
+   * @param kept what an effect with a handler keeps. A stored one has no names, and so keeps its
+   *     whole key.
    */
   Fields<EffectField> fieldsOf(int index, KeptNames kept) {
     requireNonNull(keys).addLineage(index, ownFields);
+    RunOrigin stored = decision.effects().get(index).origin();
     byte[] names = kept.encode();
-    if (decision.effects().get(index).intent().hasHandler() && names.length > 0) {
+    if (stored == null && decision.effects().get(index).intent().hasHandler() && names.length > 0) {
       ownFields.add(EffectField.KEPT, names.length).raw(names, 0, names.length);
     }
     JoinPlace join = decision.effects().get(index).join();
     if (join != null) {
       join.withId(firstJoinId() + join.id()).addTo(ownFields);
     }
-    RunOrigin stored = decision.effects().get(index).origin();
-    Fields<EffectField> fields =
-        withOrigin(ownFields.build(), stored == null ? restartMillis : restartMillisOf(stored));
+    if (stored != null) {
+      return withOrigin(ownFields.build(), stored.inherited(), restartMillisOf(stored));
+    }
+    Fields<EffectField> fields = withOrigin(ownFields.build(), inherited, restartMillis);
     return kept.isWholeKey() && !followsUnknownNames()
         ? fields.with(EffectField.MANY_NAMES, 1)
         : fields;
@@ -393,17 +389,20 @@ final class HandlerRun implements RunOwner<RowRef> {
   }
 
   /** Adds to an effect's fields what began its chain, unless that was a client. */
-  private Fields<EffectField> withOrigin(Fields<EffectField> own, long lostMillis) {
+  private Fields<EffectField> withOrigin(Fields<EffectField> own, Inherited from, long lostMillis) {
     Fields<EffectField> fields =
         lostMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, lostMillis);
-    fields = trace.isEmpty() ? fields : fields.with(EffectField.TRACE, trace);
     if (purge != null) {
       fields = fields.with(EffectField.AFTER_PURGE, purge.id());
     }
-    if (beganByTimer) {
-      return fields.with(EffectField.TIMED, 1);
+    if (parent != null && SharedEffects.include(parent) && hasLevel13()) {
+      fields = fields.with(EffectField.SHARED, 1);
     }
-    return hops == 0 ? fields : fields.with(EffectField.HOPS, hops);
+    return from.addTo(fields);
+  }
+
+  private boolean hasLevel13() {
+    return log.featureLevel() >= FeatureLevel.STORED_EFFECTS;
   }
 
   /** The records that this run and its ancestors have used. */
@@ -415,7 +414,8 @@ final class HandlerRun implements RunOwner<RowRef> {
         rowKeys.add(records.get(i).row().key);
       }
     }
-    return (parent == null ? KeptNames.NONE : KeptNames.of(parent)).with(appKey(), rowKeys);
+    return ChainNames.add(
+        parent == null ? KeptNames.NONE : ChainNames.usedBefore(parent), appKey(), rowKeys);
   }
 
   void rethrowStoreFailure() {
@@ -468,6 +468,7 @@ final class HandlerRun implements RunOwner<RowRef> {
         restartMillis,
         outbox.doubts().all().size(),
         timers.restart().op(),
+        hasLevel13() ? inherited : Inherited.NOTHING,
         name);
   }
 

@@ -78,6 +78,7 @@ public final class HandlerRunner {
                 worker, it -> new WorkerRuns(it, ports, counters, pending, outbox));
     Twins twins = new Twins(ports, limits, log, clock, pending, outbox);
     LineNames lines = new LineNames(log, pending);
+    StoringCommands storing = new StoringCommands(clock.lastCommandId());
     Runner runner =
         new Runner(
             log,
@@ -88,9 +89,10 @@ public final class HandlerRunner {
             bars,
             purges,
             timerWriter,
-            new DecisionWriter(log, clock, pending, outbox, messages, purges, timerWriter, twins),
+            new DecisionWriter(
+                log, clock, pending, outbox, messages, purges, timerWriter, twins, storing),
             () -> new HandlerRun(log, pending, outbox, apps, timerWriter, workers, lines));
-    settlements = new SettlementWaits(ports, log, outbox, messages);
+    settlements = new SettlementWaits(ports, log, outbox, messages, storing);
     DecisionAdmission admission =
         new DecisionAdmission(ports, log, pending, outbox, messages, timerWriter);
     HandlerFailures failures = new HandlerFailures(group, ports, counters);

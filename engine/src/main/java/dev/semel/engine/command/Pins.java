@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.ChainNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.app.Decision.Touched;
@@ -81,7 +82,7 @@ final class Pins {
           found.pins.put(pending.find(key), pending.find(appKey.pinOf(key)));
         }
       }
-      if (KeptNames.areUnknown(parent)) {
+      if (ChainNames.areUnknown(parent)) {
         return found;
       }
     }

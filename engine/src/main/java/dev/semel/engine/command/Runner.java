@@ -210,7 +210,10 @@ final class Runner {
         return;
       }
       boolean needsKeys = decision.needsKeys();
-      long commandId = needsKeys || command.needsId() ? clock.nextCommandId() : CommandId.NONE;
+      long commandId =
+          needsKeys || decision.stores() || command.needsId()
+              ? clock.nextCommandId()
+              : CommandId.NONE;
       if (needsKeys) {
         drawKeys(run, command.rootOf(run), new LiveChain());
       }

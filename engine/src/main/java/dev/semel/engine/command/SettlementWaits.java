@@ -1,6 +1,8 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.SharedEffects;
 import dev.semel.engine.message.GroupMessages;
+import dev.semel.format.AppKey;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
@@ -17,6 +19,7 @@ import java.util.function.Predicate;
 
 /**
  * Holds the answers of committed commands whose clients also wait for all that follows from them.
+ * One that has stored an effect also waits for its key's {@link SharedEffects}.
  */
 final class SettlementWaits {
   private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -34,13 +37,20 @@ final class SettlementWaits {
   private final class Wait implements Waiter {
     final GroupReply.Done reply;
     final long commandId;
+    final long sharedId;
     final long deadlineNanos;
     final Consumer<GroupReply> then;
     boolean committed;
 
-    Wait(GroupReply.Done reply, long commandId, long deadlineNanos, Consumer<GroupReply> then) {
+    Wait(
+        GroupReply.Done reply,
+        long commandId,
+        long sharedId,
+        long deadlineNanos,
+        Consumer<GroupReply> then) {
       this.reply = reply;
       this.commandId = commandId;
+      this.sharedId = sharedId;
       this.deadlineNanos = deadlineNanos;
       this.then = then;
     }
@@ -54,7 +64,7 @@ final class SettlementWaits {
       committed = true;
       if (log.isStopped()) {
         giveUp();
-      } else if (isSettled(commandId)) {
+      } else if (isSettled(this)) {
         log.await(this);
       } else {
         byCommandId.computeIfAbsent(commandId, _ -> new ArrayList<>(1)).add(this);
@@ -82,11 +92,18 @@ final class SettlementWaits {
   private final DecisionLog log;
   private final Outbox outbox;
   private final GroupMessages messages;
+  private final StoringCommands storing;
   private final Long2ObjectMap<List<Wait>> byCommandId = new Long2ObjectOpenHashMap<>();
   private int count;
   private long sweepNanos;
 
-  SettlementWaits(PrimaryPorts ports, DecisionLog log, Outbox outbox, GroupMessages messages) {
+  SettlementWaits(
+      PrimaryPorts ports,
+      DecisionLog log,
+      Outbox outbox,
+      GroupMessages messages,
+      StoringCommands storing) {
+    this.storing = storing;
     this.messages = messages;
     this.ports = ports;
     this.log = log;
@@ -98,14 +115,20 @@ final class SettlementWaits {
     return count;
   }
 
-  Waiter waiter(GroupReply.Done reply, long commandId, long millis, Consumer<GroupReply> then) {
+  Waiter waiter(
+      GroupReply.Done reply,
+      AppKey appKey,
+      long commandId,
+      long millis,
+      Consumer<GroupReply> then) {
     long nanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Long.MAX_VALUE / 2);
-    return new Wait(reply, commandId, ports.nanos() + nanos, then);
+    return new Wait(reply, commandId, SharedEffects.idOf(appKey), ports.nanos() + nanos, then);
   }
 
   void check(long commandId) {
-    if (count > 0 && byCommandId.containsKey(commandId) && isSettled(commandId)) {
-      List<Wait> waits = byCommandId.remove(commandId);
+    List<Wait> waits = count == 0 ? null : byCommandId.get(commandId);
+    if (waits != null && isSettled(waits.getFirst())) {
+      byCommandId.remove(commandId);
       addToCount(-waits.size());
       waits.forEach(log::await);
     }
@@ -113,7 +136,8 @@ final class SettlementWaits {
 
   /**
    * Ends the waits that have timed out. It also checks the others again, because a command counts
-   * as unsettled until the store has been searched for its effects.
+   * as unsettled until the store has been searched for its effects, and a shared effect may close
+   * under another command's ID.
    */
   void tick() {
     long nowNanos = ports.nanos();
@@ -131,8 +155,13 @@ final class SettlementWaits {
     giveUp(_ -> true);
   }
 
-  private boolean isSettled(long commandId) {
-    return outbox.isSettled(commandId) && messages.isSettled(commandId);
+  private boolean isSettled(Wait wait) {
+    return hasNoEffects(wait.commandId)
+        && (!storing.mayInclude(wait.sharedId, wait.commandId) || hasNoEffects(wait.sharedId));
+  }
+
+  private boolean hasNoEffects(long id) {
+    return outbox.isSettled(id) && messages.isSettled(id);
   }
 
   private void addToCount(int change) {

@@ -1,10 +1,11 @@
 package dev.semel.engine.message;
 
+import dev.semel.app.ChainNames;
+import dev.semel.app.SharedEffects;
 import dev.semel.base.Invariant;
 import dev.semel.format.CommandId;
 import dev.semel.format.SystemTable;
 import dev.semel.format.effect.EffectRow;
-import dev.semel.format.effect.KeptNames;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageRow;
 import dev.semel.format.message.MessageState;
@@ -15,6 +16,7 @@ import dev.semel.primary.port.GroupId;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -45,6 +47,7 @@ final class MessageTable implements Waiting {
   private final Map<MessageState, Int2IntOpenHashMap> byTarget = new EnumMap<>(MessageState.class);
   private final Int2IntOpenHashMap byHop = new Int2IntOpenHashMap();
   private final Long2IntRBTreeMap openByCommand = new Long2IntRBTreeMap();
+  private final Long2IntOpenHashMap openBySharedId = new Long2IntOpenHashMap();
   private final LongSet unanswered = new LongOpenHashSet();
   private final ArrayDeque<Runnable> awaitingCounts = new ArrayDeque<>(0);
   private long lastSequence;
@@ -146,8 +149,11 @@ final class MessageTable implements Waiting {
     return counted && sequence <= lastSequence && !unanswered.contains(sequence);
   }
 
+  /** It takes a {@linkplain SharedEffects#idOf shared ID} too, which counts as inherited. */
   boolean mayHoldCommand(long commandId) {
-    return (!counted && commandId <= inheritedSequence) || openByCommand.containsKey(commandId);
+    return (!counted && commandId <= inheritedSequence)
+        || openByCommand.containsKey(commandId)
+        || openBySharedId.containsKey(commandId);
   }
 
   /**
@@ -186,7 +192,7 @@ final class MessageTable implements Waiting {
   static Stream<Waiting.Chain> chainOf(MessageRow row) {
     EffectRow effect = row.effect();
     return effect.intent().hasHandler()
-        ? Stream.of(new Waiting.Chain(effect.appKey(), KeptNames.of(effect)))
+        ? Stream.of(new Waiting.Chain(effect.appKey(), ChainNames.keptBy(effect)))
         : Stream.empty();
   }
 
@@ -224,6 +230,12 @@ final class MessageTable implements Waiting {
     long commandId = row.effect().commandId();
     if (state != MessageState.REFUSED && openByCommand.addTo(commandId, change) == -change) {
       openByCommand.remove(commandId);
+    }
+    if (state != MessageState.REFUSED && SharedEffects.include(row.effect())) {
+      long sharedId = SharedEffects.idOf(row.effect().appKey());
+      if (openBySharedId.addTo(sharedId, change) == -change) {
+        openBySharedId.remove(sharedId);
+      }
     }
     if (state.isUnanswered()) {
       long sequence = row.id().sequence();

@@ -42,6 +42,8 @@ public enum EffectField implements Fields.Field {
   ONCE_KEY(71),
   /** Its {@link JoinPlace}. */
   JOIN(72),
+  /** 1 if an effect of a sequence or a saga has led to it, so that other commands may have too. */
+  SHARED(73),
   ;
 
   private final int tag;

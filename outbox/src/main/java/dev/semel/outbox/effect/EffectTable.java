@@ -2,11 +2,12 @@ package dev.semel.outbox.effect;
 
 import dev.semel.base.Invariant;
 import dev.semel.format.CommandId;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.outbox.limit.MemoryShare;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,10 +70,10 @@ public final class EffectTable {
     return wholeEffects();
   }
 
-  /** Gives the command of each effect that is not a kept refusal. */
-  public void forEachCommandId(LongConsumer action) {
-    slots.forEachCommandId(action);
-    wholeEffects().filter(it -> !it.isKeptRefusal()).forEach(it -> action.accept(it.commandId));
+  /** Gives each effect that is not a kept refusal. */
+  public void forEachOpenRow(Consumer<EffectRow> action) {
+    slots.forEachRow(action);
+    wholeEffects().filter(it -> !it.isKeptRefusal()).forEach(it -> action.accept(it.row()));
   }
 
   private Stream<OpenEffect> wholeEffects() {
@@ -95,7 +96,7 @@ public final class EffectTable {
       named.add(effect);
     }
     if (!effect.isKeptRefusal()) {
-      commands.add(effect.commandId);
+      commands.add(effect.commandId, effect.row());
     }
   }
 
@@ -118,7 +119,7 @@ public final class EffectTable {
     if (effect.hasTerms) {
       named.remove(effect);
     }
-    return !effect.isKeptRefusal() && commands.remove(effect.commandId);
+    return !effect.isKeptRefusal() && commands.remove(effect.commandId, effect.row());
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.semel.outbox.effect;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.Slot.Holder;
 import dev.semel.outbox.limit.MemoryShare;
@@ -10,6 +11,7 @@ import dev.semel.primary.port.CallRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +101,8 @@ public final class SlotTable {
     return least[0];
   }
 
-  void forEachCommandId(LongConsumer action) {
-    pages.forEach(slot -> action.accept(slot.commandId()));
+  void forEachRow(Consumer<EffectRow> action) {
+    pages.forEach(slot -> action.accept(slot.row()));
   }
 
   public @Nullable SlotRun firstUnsentRun() {
@@ -121,7 +123,7 @@ public final class SlotTable {
     unsent++;
     slot.run.bytes += slot.bytes;
     memory.add(slot.bytes);
-    commands.add(slot.commandId());
+    commands.add(slot.commandId(), slot.row());
     if (slot.hasTerms) {
       named.add(slot.row(), new NamedEffects.NamedSlot(promoter, slot.sequence()));
     }
@@ -290,6 +292,6 @@ public final class SlotTable {
     if (isSent(slot)) {
       memory.addActive(-slot.bytes);
     }
-    return commands.remove(slot.commandId());
+    return commands.remove(slot.commandId(), slot.row());
   }
 }

@@ -1,6 +1,8 @@
 package dev.semel.outbox.schedule;
 
+import dev.semel.app.SharedEffects;
 import dev.semel.format.Range;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
@@ -10,12 +12,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Knows which of a command's effects are only in the store, for the commands that clients wait for.
  * It follows a command's spills and loads from when it is first asked about. One that may have had
  * effects in the store by then is also searched for there, in one pass with all others of its kind.
+ * A {@linkplain SharedEffects#idOf shared ID} counts as a command whose effects may be of any time.
  */
 public final class StoredCommands {
   /** A client that waits asks twenty times a second. */
@@ -56,7 +60,7 @@ public final class StoredCommands {
     if (stored.isEmpty()) {
       return false;
     }
-    boolean possible = stored.mayHoldCommand(commandId);
+    boolean possible = SharedEffects.isShared(commandId) || stored.mayHoldCommand(commandId);
     Command command = commands.get(commandId);
     if (command == null) {
       command = new Command();
@@ -72,16 +76,26 @@ public final class StoredCommands {
   }
 
   void onSpilled(OpenEffect effect) {
-    Command command = commands.get(effect.commandId);
-    if (command != null) {
-      command.sequences.add(effect.sequence);
+    if (!commands.isEmpty() && !effect.isKeptRefusal()) {
+      forEachCommandOf(effect.row(), command -> command.sequences.add(effect.sequence));
     }
   }
 
   public void onLoaded(OpenEffect effect) {
-    Command command = commands.get(effect.commandId);
-    if (command != null) {
-      command.sequences.remove(effect.sequence);
+    if (!commands.isEmpty()) {
+      forEachCommandOf(effect.row(), command -> command.sequences.remove(effect.sequence));
+    }
+  }
+
+  private void forEachCommandOf(EffectRow row, Consumer<Command> action) {
+    Command own = commands.get(row.commandId());
+    if (own != null) {
+      action.accept(own);
+    }
+    Command shared =
+        SharedEffects.include(row) ? commands.get(SharedEffects.idOf(row.appKey())) : null;
+    if (shared != null) {
+      action.accept(shared);
     }
   }
 
@@ -117,15 +131,20 @@ public final class StoredCommands {
         EffectReader.PASS_BYTES,
         EffectReader.PASS_BYTES,
         (sequence, row) ->
-            wanted.contains(row.commandId()) && !row.isKeptRefusal()
+            isOfAny(wanted, row) && !row.isKeptRefusal()
                 ? Selection.SUMMARY.select(sequence, row)
                 : null);
+  }
+
+  private static boolean isOfAny(LongSet ids, EffectRow row) {
+    return ids.contains(row.commandId())
+        || (SharedEffects.include(row) && ids.contains(SharedEffects.idOf(row.appKey())));
   }
 
   public void onSearched(Scanned part) {
     for (StoredEffect effect : part.effects()) {
       if (stored.placeOf(effect.sequence()) != null) {
-        commands.get(effect.row().commandId()).sequences.add(effect.sequence());
+        forEachCommandOf(effect.row(), command -> command.sequences.add(effect.sequence()));
       }
     }
     searchedThrough = part.range().last();

@@ -51,12 +51,7 @@ public final class ExpiryWatermark {
   private final PendingState pending;
   private final long retentionSeconds;
 
-  /**
-   * Chains from this second or before hold the watermark where it is. Below feature level 6, their
-   * records were only sure to lie beyond it.
-   */
-  private final long inheritedSeconds;
-
+  private final HandOvers handOvers = new HandOvers();
   private final List<Waiting> waiting = new ArrayList<>();
   private @Nullable Renewal renewal;
   private long latestPinSeconds;
@@ -76,7 +71,9 @@ public final class ExpiryWatermark {
     this.clock = clock;
     this.pending = pending;
     retentionSeconds = limits.idempotencyRetention().toSeconds();
-    inheritedSeconds = CommandId.seconds(clock.lastCommandId());
+    // Inherited chains hold the watermark where it is. Any of them may keep another's records, and
+    // below feature level 6 their own were only sure to lie beyond it.
+    handOvers.add(0, CommandId.seconds(clock.lastCommandId()));
     dueNanos = ports.nanos();
     latestPinSeconds = log.groupFields().number(GroupField.LATEST_PIN);
     clock.startLifetimesAt(log.groupFields().number(GroupField.LIFETIMES_START));
@@ -151,6 +148,13 @@ public final class ExpiryWatermark {
     }
   }
 
+  /** Call it when an outcome handler may leave an effect for another chain to emit. */
+  public void onStored(long commandId) {
+    handOvers.add(
+        CommandId.seconds(commandId),
+        Math.max(clock.seconds(), CommandId.seconds(clock.lastCommandId())));
+  }
+
   public boolean needsPromptTicks() {
     return renewal != null && renewal.hasWork(checkpointOp);
   }
@@ -170,9 +174,7 @@ public final class ExpiryWatermark {
 
   private void followOldestChain() {
     long oldest = waiting.stream().mapToLong(Waiting::oldestSeconds).min().orElseThrow();
-    if (oldest > inheritedSeconds) {
-      clock.allowWatermark(oldest);
-    }
+    clock.allowWatermark(handOvers.limit(oldest, clock.nextWatermarkSeconds()));
     if (renewal != null && renewal.goalSeconds <= clock.nextWatermarkSeconds()) {
       dropRenewal();
     }

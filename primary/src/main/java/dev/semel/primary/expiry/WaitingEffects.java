@@ -1,6 +1,6 @@
 package dev.semel.primary.expiry;
 
-import dev.semel.format.effect.KeptNames;
+import dev.semel.app.ChainNames;
 import dev.semel.format.page.EffectScan;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.rows.Rows;
@@ -33,7 +33,7 @@ public record WaitingEffects(Rows rows, PrimaryPorts ports, LongSupplier oldest,
             rows,
             cursor == null ? EffectScan.start() : cursor,
             (_, _, row) ->
-                row.intent().hasHandler() ? new Chain(row.appKey(), KeptNames.of(row)) : null);
+                row.intent().hasHandler() ? new Chain(row.appKey(), ChainNames.keptBy(row)) : null);
     return new Page(page.found(), page.next());
   }
 }

@@ -153,8 +153,7 @@ public record ChainedCall(
 
   /** A nested transact came within one body, so it fits another unless escapes lengthen it. */
   static byte[] inputOf(Verbatim transact) {
-    byte[] escaped = transact.bytes();
-    return escaped.length <= HandlerLimits.BODY_BYTES ? escaped : transact.shortestBytes();
+    return transact.bytesWithin(HandlerLimits.BODY_BYTES);
   }
 
   /** Release 1.0.0 took names with half a surrogate pair, and stored that half as a '?'. */

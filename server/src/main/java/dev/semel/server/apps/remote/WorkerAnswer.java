@@ -109,6 +109,6 @@ record WorkerAnswer(
         default -> new IllegalStateException("a refusal's status must be 400, 404 or 409");
       };
     }
-    return requireNonNullElse(reply, NULL).bytes();
+    return requireNonNullElse(reply, NULL).shortestBytes();
   }
 }

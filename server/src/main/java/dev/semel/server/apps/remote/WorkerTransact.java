@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.semel.api.Effect;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.json.Verbatim;
 import dev.semel.server.apps.outbox.ChainedCall;
 import dev.semel.server.apps.outbox.Scheduled;
@@ -65,7 +66,11 @@ record WorkerTransact(
       Effect effect =
           send == null
               ? requireNonNull(call).effect()
-              : Effect.send(send.app, send.key, send.command, send.input.bytes());
+              : Effect.send(
+                  send.app,
+                  send.key,
+                  send.command,
+                  send.input.bytesWithin(HandlerLimits.BODY_BYTES));
       return handler == null ? effect : effect.then(handler, requireNonNullElse(context, ""));
     }
   }
@@ -117,7 +122,7 @@ record WorkerTransact(
                     name,
                     new Scheduled(timer.after, timer.at, timer.input).due(tx),
                     timer.command,
-                    timer.input.bytes()));
+                    timer.input.bytesWithin(HandlerLimits.BODY_BYTES)));
     orNone(check).forEach(emitted -> tx.check(emitted.effect()));
     orNone(cancel).forEach(tx::cancel);
     emitTo(tx, orNone(effects));

@@ -1,0 +1,51 @@
+package dev.semel.app;
+
+import dev.semel.api.ReservedNames;
+import dev.semel.format.AppKey;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.KeptNames;
+import java.util.List;
+
+/** Which records a chain keeps where libraries take part, on a primary and in the test kit. */
+public final class ChainNames {
+  private ChainNames() {}
+
+  /**
+   * Whether nothing says which records the runs before this effect have used. A stored effect has
+   * no names, and one that level 12 released has those of the wrong chain.
+   */
+  public static boolean areUnknown(EffectRow effect) {
+    return ReservedNames.releasesStored(effect.intent().handler()) || KeptNames.areUnknown(effect);
+  }
+
+  /** Those that the chain has used up to this effect. */
+  public static KeptNames usedBefore(EffectRow effect) {
+    return ReservedNames.releasesStored(effect.intent().handler())
+        ? KeptNames.WHOLE_KEY
+        : KeptNames.of(effect);
+  }
+
+  /** Those that an open effect keeps, for its own chain and for any that waits behind it. */
+  public static KeptNames keptBy(EffectRow effect) {
+    return ReservedNames.mayHoldUpOthers(effect.intent().handler())
+        ? KeptNames.WHOLE_KEY
+        : KeptNames.of(effect);
+  }
+
+  /**
+   * As {@link KeptNames#with}. The libraries' records never expire, and are named only so that they
+   * are read ahead. So they give up their room to the application's.
+   */
+  public static KeptNames add(KeptNames before, AppKey appKey, List<byte[]> rowKeys) {
+    KeptNames all = before.with(appKey, rowKeys);
+    return !all.isWholeKey() || before.isWholeKey()
+        ? all
+        : KeptNames.NONE
+            .with(appKey, withoutBookkeeping(before.rowKeys(appKey)))
+            .with(appKey, withoutBookkeeping(rowKeys));
+  }
+
+  private static List<byte[]> withoutBookkeeping(List<byte[]> rowKeys) {
+    return rowKeys.stream().filter(it -> !ReservedNames.isBookkeeping(AppKey.nameOf(it))).toList();
+  }
+}

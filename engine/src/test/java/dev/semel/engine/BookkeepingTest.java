@@ -1,0 +1,87 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.ReservedNames;
+import dev.semel.api.Transaction;
+import dev.semel.app.HandlerLimits;
+import dev.semel.primary.request.GroupReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the libraries write for themselves uses up none of an application's limits. */
+class BookkeepingTest extends QueueFixture {
+  @Test
+  void aTimerKeepsItsChainsRecordHoweverManyTheLibrariesHaveUsed() {
+    List<Boolean> found = new ArrayList<>();
+    app.onOutcome = (tx, _) -> tx.schedule("timer", Duration.ofSeconds(100), "later", 0);
+    later = tx -> found.add(tx.get("paper", Integer.class).isPresent());
+    group.newView();
+
+    app.run(
+        tx -> {
+          tx.put("paper", 0, Duration.ofSeconds(1));
+          IntStream.range(0, 100).forEach(i -> events.emit(tx, call("event" + i)));
+          tx.emit(call("own").then(Scripted.OUTCOME));
+        });
+    pass(110);
+
+    assertThat(found).endsWith(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64 << 10})
+  void theLargestJoinOfStepsWithLargeUndosIsUndone(int undoBytes) {
+    undo = call("u".repeat(undoBytes));
+    group.newView();
+    app.run(tx -> steps.start(tx, Collections.nCopies(32, step.with(call("hold")))));
+    pass(3);
+
+    app.run(tx -> saga.undo(tx));
+    pass(10);
+
+    assertThat(actions().stream().filter(it -> it.length() == undoBytes).count()).isEqualTo(32);
+  }
+
+  @Test
+  void aHistorysLineCountsTowardsNoRunsLimit() {
+    group.newView();
+
+    GroupReply reply =
+        app.run(
+            tx -> {
+              tx.put("large", new byte[HandlerLimits.DECISION_BYTES - 100]);
+              writeLine(tx);
+            });
+
+    assertThat(reply).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void aHistorysLineHoldsNoDeletionBackOnAFullDisk() {
+    app.destinations = Set.of();
+    group.newView();
+    app.run(tx -> tx.put("small", 1));
+    group.shortOfRoom = true;
+
+    GroupReply reply =
+        app.run(
+            tx -> {
+              tx.delete("small");
+              writeLine(tx);
+            });
+
+    assertThat(reply).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private static void writeLine(Transaction tx) {
+    tx.put(ReservedNames.NEW_LINE, "x".repeat(500), Duration.ofDays(1));
+  }
+}
