@@ -25,7 +25,6 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Comparator;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,7 +88,8 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--history",
       paramLabel = "NAME",
-      description = "Restore the cluster of this name, and not the one that ran last or at TIME.")
+      description =
+          "Which cluster, if the archive holds several: the history that ran last or at TIME.")
   private @Nullable String history;
 
   @Option(
@@ -158,13 +158,15 @@ final class RestoreCommand implements Callable<Integer> {
       throw new BadSetting(
           "--follow takes no option but --history; to take over, stop it, and run the command with --take-over in its place");
     }
-    String next =
+    FolderStandby.End end =
         new FolderStandby(backup.open(), backup.url(), file, id, output::progress)
             .run(data, wanted);
     output.result(
-        Map.of("history", next),
-        "This standby is taking over as cluster %s. Run `semel restore --take-over` on this folder too."
-            .formatted(next));
+        end,
+        (end.isAwaited()
+                ? "This standby is taking over as cluster %s. Run `semel restore --take-over` on this folder too."
+                : "This node has joined cluster %s from another folder, so this one is no longer needed.")
+            .formatted(end.history()));
     return 0;
   }
 
@@ -189,6 +191,11 @@ final class RestoreCommand implements Callable<Integer> {
     }
     if (result.lastEntryMillis() > 0) {
       text.append("Its last entry is of " + Instant.ofEpochMilli(result.lastEntryMillis()) + ".\n");
+    }
+    if (result.unconfirmed() != null) {
+      text.append(
+          "The last acknowledged commands may be only in the old data folders, because %s.\n"
+              .formatted(result.unconfirmed()));
     }
     if (result.whyIncomplete() != null) {
       text.append(
@@ -235,7 +242,9 @@ final class RestoreCommand implements Callable<Integer> {
             result.drill()
                 ? "This is a drill, so the cluster will call nobody. Restore the other nodes, and start them all."
                 : (result.whyIncomplete() == null
-                        ? "The old cluster is shut out."
+                        ? result.unconfirmed() == null
+                            ? "The old cluster is shut out."
+                            : "The old cluster can make no more calls. Stop any of its nodes that still run."
                         : "Stop every old node, since this archive may not shut them out.")
                     + " Restore the other nodes, start them all, and run `semel destinations release --all`.")
         .toString();

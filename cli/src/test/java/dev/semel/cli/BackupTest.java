@@ -279,16 +279,20 @@ class BackupTest extends ProcessTest {
 
   @Test
   void aTakeOverShutsOutNodesThatCannotSeeItsSeal() throws Exception {
-    cluster.startAll();
+    String name = cluster.startAll().map().cluster();
     eventually(() -> semel("backup", "status").succeeded());
     move("archive", "away");
     edit("url = \"archive\"", "url = \"away\"");
     emit();
 
-    assertThat(
-            semel("restore", "--take-over", "--moved", "--id=1", "--data=" + folder.resolve("new"))
-                .succeeded()
-                .err())
+    String data = "--data=" + folder.resolve("new");
+    assertThat(semel("restore", "--take-over", "--moved", "--id=1", data).exitedWith(2).err())
+        .contains("did not confirm that they have uploaded all", "has not been shut out");
+    assertThat(cluster.file().backup().open().history(name).isSealed()).isFalse();
+
+    // A refusal saves nothing once an interrupted command has left its seal.
+    cluster.file().backup().open().history(name).seal();
+    assertThat(semel("restore", "--take-over", "--moved", "--id=1", data).succeeded().err())
         .contains("did not confirm that they have uploaded all", "serves again within 30 s")
         .doesNotContain("could not be told");
     awaitStatus(1, "a restore has taken over");

@@ -71,7 +71,7 @@ public final class Archiver {
     this.ports = ports;
     loop = lifecycle.bindLoop(host.control());
     nanoTime = host.log().nanoTime();
-    drain = new Drain(cluster.groupCount(), nanoTime);
+    drain = new Drain(cluster.groupCount(), cluster::leadsHere, nanoTime);
     ArchiveTasks tasks = new ArchiveTasks(lifecycle.bind(ports.workers()), loop);
     String name = HexFormat.of().toHexDigits(cluster.id, 12);
     ArchivedHistory history = ports.archive().history(name);

@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A take-over's request that this node refuse commands, so that the archive gets all that it has
@@ -26,12 +29,18 @@ public final class Drain {
   private final int groups;
   private final LongSupplier nanoTime;
   private final Set<Integer> drained = new TreeSet<>();
+  private final IntPredicate leadsHere;
+
+  /** The groups that were led here at the last tick. The ticks end with the node's service. */
+  private Set<Integer> led = Set.of();
+
   private boolean uploading;
   private long renewedNanos;
   private int count;
   private volatile int number;
 
-  Drain(int groups, LongSupplier nanoTime) {
+  Drain(int groups, IntPredicate leadsHere, LongSupplier nanoTime) {
+    this.leadsHere = leadsHere;
     this.groups = groups;
     this.nanoTime = nanoTime;
   }
@@ -43,7 +52,9 @@ public final class Drain {
       drained.clear();
       number = ++count;
     }
-    Progress progress = new Progress(groups, List.copyOf(drained), uploading);
+    // Another primary may have acknowledged more since this node last led a group.
+    Progress progress =
+        new Progress(groups, drained.stream().filter(led::contains).toList(), uploading);
     uploading = false;
     return progress;
   }
@@ -54,6 +65,7 @@ public final class Drain {
   }
 
   synchronized void tick() {
+    led = IntStream.range(0, groups).filter(leadsHere).boxed().collect(Collectors.toSet());
     if (nanoTime.getAsLong() - renewedNanos > LEASE_NANOS) {
       number = 0;
     }

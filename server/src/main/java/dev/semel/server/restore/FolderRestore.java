@@ -10,6 +10,7 @@ import dev.semel.server.map.StatusJson;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Folders;
+import dev.semel.storage.StateStore;
 import dev.semel.storage.blocks.BlockStore;
 import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
@@ -35,6 +36,7 @@ public final class FolderRestore {
    * What the folder holds. The counts are of this node's groups.
    *
    * @param source the history that the state was taken from
+   * @param unconfirmed see {@link RestorePlan#unconfirmed}
    * @param lastEntryMillis the wall time of the latest entry that was kept, or 0 if none has one
    * @param keptGroups how many of the groups a standby had, so that no checkpoint was read
    * @param messageGaps the groups that have lost messages or answers which others have heard
@@ -47,6 +49,7 @@ public final class FolderRestore {
       String source,
       boolean drill,
       @Nullable String whyIncomplete,
+      @Nullable String unconfirmed,
       long plannedMillis,
       long lastEntryMillis,
       int groups,
@@ -92,21 +95,23 @@ public final class FolderRestore {
       }
       byte[] noted = Files.exists(marker) && !afresh ? Files.readAllBytes(marker) : new byte[0];
       Claimant claimant = noted.length == 0 ? null : StatusJson.read(noted, Claimant.class);
+      FolderTrial trial = new FolderTrial(archive, folder, node, progress);
       if (claimant == null || claimant.node != node || !planner.isFor(claimant.plan)) {
-        FolderTrial trial = new FolderTrial(archive, folder, node, progress);
+        String followed = folder.followedHistory();
+        if (followed != null && !afresh) {
+          planner.checkNotLeftBehind(followed, node);
+        }
+
         RestorePlan plan = planner.planFor(node, afresh, System::currentTimeMillis, random, trial);
         trial.checkStandby(plan);
         Folders.replace(marker, new byte[0]);
-        claimant =
-            new Claimant(
-                plan,
-                node,
-                random.generateSeed(16),
-                buildOnAnyStandby(plan, folder, root.resolve(FINDINGS)));
-        Folders.replace(marker, StatusJson.write(claimant));
+        claimant = buildOnAnyStandby(plan, random.generateSeed(16), folder, root);
+      } else if (StoreBuilder.isBuilt(claimant.plan, node, trial.storedCheckpoints())) {
+        planner.claim(claimant.plan, node, claimant.nonce);
+      } else {
+        claimant = buildOnAnyStandby(claimant.plan, claimant.nonce, folder, root);
       }
       folder.stopFollowing();
-      planner.claim(claimant.plan, node, claimant.nonce);
       String disk = Objects.requireNonNull(claimant.plan.map().founders().get(node));
       folder.offerDisk(node, HexFormat.fromHexDigitsToLong(disk));
       folder.writeMap(node, claimant.plan.map());
@@ -125,12 +130,12 @@ public final class FolderRestore {
         .anyMatch(it -> it instanceof DamagedDisk || it instanceof CorruptStore);
   }
 
-  private Result buildOnAnyStandby(RestorePlan plan, DataFolder folder, Path findingsFile)
+  private Claimant buildOnAnyStandby(RestorePlan plan, byte[] nonce, DataFolder folder, Path root)
       throws IOException, DamagedDisk {
     if (folder.followedHistory() != null) {
       try {
         folder.unbind();
-        return build(plan, folder, findingsFile);
+        return buildAndClaim(plan, nonce, folder, root);
       } catch (DamagedDisk | RuntimeException failure) {
         if (!isDamage(failure)) {
           throw failure;
@@ -139,26 +144,44 @@ public final class FolderRestore {
       }
     }
     folder.deleteCurrent();
-    return build(plan, folder, findingsFile);
+    return buildAndClaim(plan, nonce, folder, root);
+  }
+
+  /**
+   * A standby's store leaves the archived log with one flush, after the last request to the
+   * archive. So a failure leaves either the standby or the new history's first state.
+   */
+  private Claimant buildAndClaim(RestorePlan plan, byte[] nonce, DataFolder folder, Path root)
+      throws IOException, DamagedDisk {
+    folder.bindTo(plan.map().cluster());
+    try (StoreFolder store = StoreFolder.open(folder.store(), BlockStore.Settings.DEFAULT, false)) {
+      Result result = build(plan, folder, store.store(), root.resolve(FINDINGS));
+      if (folder.followedHistory() == null) {
+        store.store().flush(); // There is no standby to keep, and a second run need not build.
+      }
+      Claimant claimant = new Claimant(plan, node, nonce, result);
+      Folders.replace(folder.unfinishedRestore(), StatusJson.write(claimant));
+      planner.claim(plan, node, nonce);
+      store.store().flush();
+      return claimant;
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Closing the timer ends the reports.
-  private Result build(RestorePlan plan, DataFolder folder, Path findingsFile)
+  private Result build(RestorePlan plan, DataFolder folder, StateStore store, Path findingsFile)
       throws IOException, DamagedDisk {
     String source = plan.groups().getFirst().source().history();
     progress.accept(
         "Restoring history %s as %s, by the plan of %s"
             .formatted(source, plan.map().cluster(), Instant.ofEpochMilli(plan.wallMillis())));
-    folder.bindTo(plan.map().cluster());
     try (FindingsFile findings = new FindingsFile(findingsFile);
-        StoreFolder store = StoreFolder.open(folder.store(), BlockStore.Settings.DEFAULT, false);
         ExecutorService workers = StoreBuilder.newWorkers();
         ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       StoreBuilder builder =
-          new StoreBuilder(archive, plan, node, store.store(), workers, readers, findings::add);
+          new StoreBuilder(archive, plan, node, store, workers, readers, findings::add);
       timer.scheduleAtFixedRate(() -> progress.accept(builder.progress()), 2, 2, SECONDS);
-      List<GroupRestore.Result> groups = builder.build();
+      List<GroupRestore.Result> groups = builder.prepare();
       for (Deployment.Jar lacking :
           folder.jars().restore(builder.deployment(), archive.history(source))) {
         progress.accept(
@@ -180,6 +203,7 @@ public final class FolderRestore {
           source,
           plan.map().drill(),
           plan.whyIncomplete(),
+          plan.unconfirmed(),
           plan.wallMillis(),
           groups.stream().mapToLong(GroupRestore.Result::wallMillis).max().orElse(0),
           groups.size(),

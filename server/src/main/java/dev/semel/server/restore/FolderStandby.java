@@ -42,6 +42,14 @@ public final class FolderStandby {
   private final Consumer<String> progress;
   private String lastSaid = "";
 
+  /**
+   * Why a follower has ended.
+   *
+   * @param history the cluster that this node's site has taken over as
+   * @param isAwaited false if the node has joined it from another folder
+   */
+  public record End(String history, boolean isAwaited) {}
+
   /** The file lists the standby's nodes. */
   public FolderStandby(
       Archive archive, String url, ClusterFile file, int node, Consumer<String> progress) {
@@ -53,11 +61,11 @@ public final class FolderStandby {
   }
 
   /**
-   * Follows until a take-over by this node's cluster has begun, and returns that cluster's name.
+   * Follows until a take-over by this node's cluster has begun.
    *
    * @param wanted any history of the cluster to follow, or null if the archive holds one cluster
    */
-  public String run(Path root, @Nullable String wanted) throws IOException, InterruptedException {
+  public End run(Path root, @Nullable String wanted) throws IOException, InterruptedException {
     try (DataFolder folder = DataFolder.open(root)) {
       Path marker = folder.unfinishedRestore();
       if (Files.exists(marker) ? Files.size(marker) > 0 : !folder.isBlank()) {
@@ -81,7 +89,9 @@ public final class FolderStandby {
         try {
           Step next = follow(folder, history);
           if (isForThisNode(next)) {
-            return next.history();
+            RestorePlan plan = Objects.requireNonNull(next.plan());
+            return new End(
+                next.history(), Planner.hasPlaceFor(plan, node.id(), archive, archive.vault()));
           }
           history = next.history();
         } catch (IOException | DamagedDisk | RuntimeException failure) {

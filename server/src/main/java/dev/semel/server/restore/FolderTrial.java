@@ -26,6 +26,7 @@ record FolderTrial(Archive archive, DataFolder folder, int node, Consumer<String
     Folders.replace(folder.unfinishedRestore(), new byte[0]);
     try (ExecutorService workers = StoreBuilder.newWorkers();
         ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+      HistoryLines.checkNoneIsPassedOver(archive, plan);
       checkStandby(plan);
       Archive notes = folder.followedHistory() == null ? null : archive;
       new TakeOverTrial(archive, notes, node, this, workers, readers).run(plan);
@@ -43,7 +44,7 @@ record FolderTrial(Archive archive, DataFolder folder, int node, Consumer<String
     }
   }
 
-  private Map<Integer, Checkpoint> storedCheckpoints() throws IOException {
+  Map<Integer, Checkpoint> storedCheckpoints() throws IOException {
     try {
       return StoreFolder.isUnfinished(folder.store())
           ? Map.of()

@@ -3,6 +3,7 @@ package dev.semel.server.restore;
 import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.read.IoTasks;
 import dev.semel.backup.read.LogPoint;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
@@ -14,6 +15,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -47,13 +50,26 @@ final class FollowedGroups {
     return stored == null ? new LogPoint(0, 0) : LogPoint.of(stored);
   }
 
-  /** Whether the group lies on some log, at an op whose next entries have not expired. */
-  boolean mayGoOn(int group, HistoryReader reader) throws IOException {
+  /** Those of the groups that lie on some log, at an op whose next entries may not have expired. */
+  Set<Integer> thatMayGoOn(List<Integer> groups, HistoryReader reader) throws IOException {
+    Set<Integer> found = new ConcurrentSkipListSet<>();
+    IoTasks.forEach(
+        groups,
+        group -> {
+          if (mayGoOn(group, reader)) {
+            found.add(group);
+          }
+        },
+        workers);
+    return found;
+  }
+
+  private boolean mayGoOn(int group, HistoryReader reader) throws IOException {
     LogPoint point = pointOf(group);
     try {
       return point.hash() != 0 && point.op() >= reader.firstCheckpoint(group).op();
     } catch (BadArchive unknown) {
-      return false; // The group is built from the latest checkpoint, which does not need the first.
+      return true; // These rows may be the only ones left, and the hashes show any gap.
     }
   }
 

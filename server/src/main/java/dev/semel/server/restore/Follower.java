@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +82,11 @@ public final class Follower {
   public Round follow(long nowMillis) throws IOException {
     HistoryReader reader = new HistoryReader(history);
     if (!hasBegun) {
-      stored.keepOnly(groups.stream().map(it -> it.number).toList());
+      List<Integer> numbers = groups.stream().map(it -> it.number).toList();
+      stored.keepOnly(numbers);
+      Set<Integer> goingOn = stored.thatMayGoOn(numbers, reader);
       for (Group group : groups) {
-        group.needsCheckpoint = !stored.mayGoOn(group.number, reader);
+        group.needsCheckpoint = !goingOn.contains(group.number);
       }
     }
     // The entries that a failed round did not get may have expired by the next.

@@ -2,7 +2,9 @@ package dev.semel.server.restore;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.store.BadArchive;
+import dev.semel.server.map.StatusJson;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -77,6 +79,27 @@ public final class HistoryLines {
       if (!parents.containsKey(history) && wasRestored(archive, history)) {
         throw BadArchive.object(
             RestorePlan.successorOf("*"), "that began history " + history + " is missing");
+      }
+    }
+  }
+
+  /**
+   * Refuses a take-over from a history that is named, if another has run since. A name says which
+   * cluster is meant, and only a time asks for commands to be dropped.
+   */
+  static void checkNoneIsPassedOver(Archive archive, RestorePlan plan) throws IOException {
+    String named = plan.request().history();
+    Long atMillis = plan.request().atMillis();
+    List<String> line = plan.map().ancestors();
+    for (int at = line.size() - 1; named != null && at > line.indexOf(named); at--) {
+      RestorePlan began =
+          StatusJson.read(
+              archive.vault().get(RestorePlan.successorOf(line.get(at - 1))), RestorePlan.class);
+      if ((atMillis == null || began.wallMillis() <= atMillis)
+          && !archive.history(line.get(at)).streams().isEmpty()) {
+        throw new IllegalArgumentException(
+            "this cluster has run as history %2$s since %3$s, and a take-over from %1$s would drop its commands. To keep them, give --history %2$s. Only --at goes back to an earlier time"
+                .formatted(named, line.get(at), Instant.ofEpochMilli(began.wallMillis())));
       }
     }
   }

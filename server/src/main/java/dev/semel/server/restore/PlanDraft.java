@@ -4,8 +4,10 @@ import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.layout.Shortfall;
+import dev.semel.backup.layout.StandbyNote;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.read.LogPoint;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.format.FeatureLevel;
 import dev.semel.server.map.ClusterMap;
@@ -90,7 +92,8 @@ public final class PlanDraft {
         place,
         nowMillis,
         whyIncomplete,
-        groups);
+        groups,
+        null);
   }
 
   /**
@@ -125,6 +128,7 @@ public final class PlanDraft {
 
   private List<Group> groups(List<Step> line, List<Shortfall> heard) throws IOException {
     gatherShortfalls(line, heard);
+    Map<String, List<StandbyNote.Position>> noted = notedByFollowers(line);
     int source = line.size() - 1;
     while (source > 0 && !isWanted(line.get(source))) {
       source--;
@@ -144,7 +148,26 @@ public final class PlanDraft {
       planned = parting == null ? planned : planned.with(planned.later(), false, parting);
       groups.add(planned.withBegun(begunBeside(planned, group, line)));
     }
+    for (Map.Entry<String, List<StandbyNote.Position>> history : noted.entrySet()) {
+      for (StandbyNote.Position read : history.getValue()) {
+        groups.get(read.group()).checkRead(read.group(), history.getKey(), read.op());
+      }
+    }
     return groups;
+  }
+
+  /** The notes are read before the streams, so a sound archive has all that they name. */
+  private Map<String, List<StandbyNote.Position>> notedByFollowers(List<Step> line)
+      throws IOException {
+    Map<String, List<StandbyNote.Position>> noted = new TreeMap<>();
+    for (Step step : line) {
+      noted.put(
+          step.history(),
+          archive.standby(step.history()).all().values().stream()
+              .flatMap(note -> note.groups().stream())
+              .toList());
+    }
+    return noted;
   }
 
   private void gatherShortfalls(List<Step> line, List<Shortfall> heard) throws IOException {
@@ -177,7 +200,12 @@ public final class PlanDraft {
           isComplete(step, group, null) && trusts(again.complete(), "its source was");
       return again.with(again.later(), complete, again.parting());
     }
-    GroupEnd end = reader(step.history()).end(group);
+    GroupEnd end;
+    try {
+      end = reader(step.history()).end(group);
+    } catch (BadArchive fault) {
+      return byMarksAlone(group, step, fault);
+    }
     Long atMillis = request.atMillis();
     ArchivedCheckpoint start = atMillis == null ? end.latest() : before(atMillis, step, group);
     boolean keepsAll = atMillis == null && end.committedOp() == end.op();
@@ -190,6 +218,27 @@ public final class PlanDraft {
         List.of(),
         List.of(),
         isComplete(step, group, end),
+        null);
+  }
+
+  /**
+   * The end of a group with no sound checkpoint, for a standby that needs none. It is incomplete,
+   * since a checkpoint may have bridged a gap, and so have gone beyond the marks.
+   */
+  private Group byMarksAlone(int group, Step step, BadArchive fault) throws IOException {
+    LogPoint end = reader(step.history()).markedEnd(group);
+    if (request.trust() != Trust.INCOMPLETE || request.atMillis() != null || end.hash() == 0) {
+      throw fault;
+    }
+    return new Group(
+        new Log(step.history(), end.op()),
+        end.hash(),
+        0,
+        end.op(),
+        null,
+        List.of(),
+        List.of(),
+        trusts(false, "--incomplete says so"),
         null);
   }
 

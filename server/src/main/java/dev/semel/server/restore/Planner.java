@@ -14,12 +14,15 @@ import dev.semel.server.restore.HistoryLines.Step;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the plan that another node of the same restore has stored, or makes it.
@@ -38,11 +41,32 @@ public final class Planner {
       return addresses;
     }
 
-    /** Called once a take-over is known to work, just before it seals their history. */
-    default void drain(String history, Map<Integer, String> addresses) throws IOException {}
+    /**
+     * Has them refuse commands and upload the rest, and returns once they have, or have failed to.
+     * It is called once a take-over is known to work.
+     */
+    default Draining drain(String history, Map<Integer, String> addresses) throws IOException {
+      return Draining.NONE;
+    }
+  }
 
-    /** Tells them of the seal, which they may be unable to read. */
-    default void shutOut(String history, Map<Integer, String> addresses) throws IOException {}
+  /** A drain, which stands until it is closed. */
+  public interface Draining extends AutoCloseable {
+    Draining NONE = () -> null;
+
+    /** Why nodes that are known to run may have acknowledged more than is archived; or null. */
+    default @Nullable String doubt() {
+      return null;
+    }
+
+    /**
+     * Tells the nodes of the seal, which they may be unable to read. Returns why any, running or
+     * not, may have acknowledged more than is archived; or null.
+     */
+    @Nullable String shutOut();
+
+    @Override
+    default void close() {}
   }
 
   /** Throws whatever restoring every node by a plan would, and leaves the archive as it is. */
@@ -109,59 +133,94 @@ public final class Planner {
       if (!afresh && latest != null && awaits(latest, node)) {
         return latest;
       }
-      // Survivors are asked before the archive is read, so a sound one has all that they name.
-      ArchivedHistory last = archive.history(parent);
-      HistoryManifest manifest = last.manifests().latest();
-      Map<Integer, String> addresses =
-          manifest == null ? Map.of() : survivors.withAdded(parent, manifest.description().nodes());
-      List<Shortfall> heard = survivors.ask(parent, addresses);
-      RestorePlan plan =
-          new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
-      if (request.takeOver()) {
-        // Nodes that write to another archive can add nothing to this one, and would forget its
-        // seal.
-        boolean isTheirs =
-            manifest == null
-                || request.trust() == RestoreRequest.Trust.MOVED
-                || archive.isAt(manifest.description().place(), url);
-        // A trial takes time, in which a witness may learn more or die, and the archive may gain a
-        // gap or prune a checkpoint.
-        boolean isTried = false;
-        for (int trials = 0; !isTried; trials++) {
-          if (trials == MOST_TRIALS) {
-            throw new IllegalArgumentException(
-                "the old cluster left a gap in the archive, or pruned it, during each trial, so it has not been shut out. Stop the old nodes, or wait until `semel backup status` succeeds, and run this again");
-          }
-          trial.run(plan);
-          if (isTheirs) {
-            survivors.drain(parent, addresses);
-          }
-          heard =
-              Stream.concat(heard.stream(), survivors.ask(parent, addresses).stream())
-                  .distinct()
-                  .toList();
-          PlanDraft draft = new PlanDraft(archive, url, request);
-          RestorePlan tried = plan;
-          HistoryManifest before = manifest;
-          manifest = last.manifests().latest();
-          plan = draft.plan(line, heard, wallMillis.getAsLong(), random);
-          isTried = !plan.hasLedger() || draft.hasNoNewGap(tried, before, plan);
-        }
-        // A node that has seen the seal tells less, so an interruption must not lose these.
-        for (Shortfall each : heard) {
-          last.note(HexFormat.of().toHexDigits(random.nextLong()), each);
-        }
-        last.seal();
-        if (isTheirs) {
-          survivors.shutOut(parent, addresses);
-        }
-        plan =
-            new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
-      }
+      Drafts drafts = new Drafts(line, wallMillis, random);
+      RestorePlan plan = request.takeOver() ? drafts.takeOver(trial) : drafts.first();
       if (plans.put(next, StatusJson.write(plan))) {
         return plan;
       }
       afresh = false; // Another node has just made the new plan.
+    }
+  }
+
+  /** The drafts of one new plan, and what the old nodes have said meanwhile. */
+  private final class Drafts {
+    private final List<Step> line;
+    private final LongSupplier wallMillis;
+    private final RandomGenerator random;
+    private final ArchivedHistory parent;
+    private final Map<Integer, String> addresses;
+    private final Set<Shortfall> heard = new LinkedHashSet<>();
+    private @Nullable HistoryManifest manifest;
+
+    Drafts(List<Step> line, LongSupplier wallMillis, RandomGenerator random) throws IOException {
+      this.line = line;
+      this.wallMillis = wallMillis;
+      this.random = random;
+      parent = archive.history(line.getLast().history());
+      manifest = parent.manifests().latest();
+      addresses =
+          manifest == null
+              ? Map.of()
+              : survivors.withAdded(parent.name(), manifest.description().nodes());
+    }
+
+    /** Survivors are asked before the archive is read, so a sound one has all that they name. */
+    RestorePlan first() throws IOException {
+      heard.addAll(survivors.ask(parent.name(), addresses));
+      return planBy(new PlanDraft(archive, url, request));
+    }
+
+    private RestorePlan planBy(PlanDraft draft) throws IOException {
+      return draft.plan(line, List.copyOf(heard), wallMillis.getAsLong(), random);
+    }
+
+    /**
+     * A trial takes time, in which a witness may learn more or die, and the archive may gain a gap
+     * or prune a checkpoint. So the plan is drafted again while the drain stands.
+     */
+    RestorePlan takeOver(Trial trial) throws IOException {
+      RestorePlan plan = first();
+      // Nodes that write to another archive can add nothing to this one, and would forget its seal.
+      boolean isTheirs =
+          manifest == null
+              || request.trust() == RestoreRequest.Trust.MOVED
+              || archive.isAt(manifest.description().place(), url);
+      for (int trials = 0; trials < MOST_TRIALS; trials++) {
+        trial.run(plan);
+        try (Draining drain =
+            isTheirs ? survivors.drain(parent.name(), addresses) : Draining.NONE) {
+          heard.addAll(survivors.ask(parent.name(), addresses));
+          PlanDraft draft = new PlanDraft(archive, url, request);
+          RestorePlan tried = plan;
+          HistoryManifest before = manifest;
+          manifest = parent.manifests().latest();
+          plan = planBy(draft);
+          if (!plan.hasLedger() || draft.hasNoNewGap(tried, before, plan)) {
+            return seal(drain);
+          }
+        }
+      }
+      throw new IllegalArgumentException(
+          "the old cluster left a gap in the archive, or pruned it, during each trial, so it has not been shut out. Stop the old nodes, or wait until `semel backup status` succeeds, and run this again");
+    }
+
+    private RestorePlan seal(Draining drain) throws IOException {
+      String doubt = drain.doubt();
+      // Once another command has sealed the history, a refusal would save nothing.
+      if (doubt != null
+          && request.trust() != RestoreRequest.Trust.INCOMPLETE
+          && !parent.isSealed()) {
+        throw new IllegalArgumentException(
+            "the old cluster still runs, but %s, so it has not been shut out. See its `semel status`, let it reach the archive and this machine, and run this again. If its last acknowledged commands may be lost, stop every old node first"
+                .formatted(doubt));
+      }
+      // A node that has seen the seal tells less, so an interruption must not lose these.
+      for (Shortfall each : heard) {
+        parent.note(HexFormat.of().toHexDigits(random.nextLong()), each);
+      }
+      parent.seal();
+      String unconfirmed = drain.shutOut();
+      return planBy(new PlanDraft(archive, url, request)).withUnconfirmed(unconfirmed);
     }
   }
 
@@ -196,11 +255,34 @@ public final class Planner {
     return plan.request().equals(request);
   }
 
+  /**
+   * Refuses the folder of a standby that has missed its site's take-over. It would shut out the
+   * cluster that its node has joined since.
+   */
+  void checkNotLeftBehind(String followed, int node) throws IOException {
+    Step last = HistoryLines.lineOf(archive, url, request.history()).getLast();
+    RestorePlan plan = last.plan();
+    if (plan != null
+        && !last.history().equals(followed)
+        && request.nodes().stream()
+            .anyMatch(it -> it.id() == node && plan.request().nodes().contains(it))
+        && !hasPlaceFor(plan, node, archive, plans)) {
+      throw new IllegalArgumentException(
+          "node %d has joined cluster %s from another folder, so this standby's folder is no longer needed. A take-over from it would shut that cluster out"
+              .formatted(node, last.history()));
+    }
+  }
+
+  /** A node that began empty and copied from the others has a stream, but has made no claim. */
+  static boolean hasPlaceFor(RestorePlan plan, int node, Archive archive, Vault plans)
+      throws IOException {
+    return plan.map().node(node).isPresent()
+        && plans.find(plan.claimOf(node)) == null
+        && archive.history(plan.map().cluster()).stream(node).last() == 0;
+  }
+
   private boolean awaits(RestorePlan plan, int node) throws IOException {
-    // A node that began empty and copied from the others has a stream, but has made no claim.
-    if (plan.map().node(node).isEmpty()
-        || plans.find(plan.claimOf(node)) != null
-        || archive.history(plan.map().cluster()).stream(node).last() > 0) {
+    if (!hasPlaceFor(plan, node, archive, plans)) {
       return false;
     } else if (plan.level() != FeatureLevel.HIGHEST) {
       throw new IllegalArgumentException(

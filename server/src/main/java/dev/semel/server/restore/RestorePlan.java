@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param parent the history that was the latest when this one was planned
  * @param place {@link dev.semel.backup.layout.Archive#placeAt where} the archive was then
  * @param whyIncomplete why the archive may lack something that has acted, or null
+ * @param unconfirmed why the old cluster may have acknowledged commands that the archive lacks, or
+ *     null
  */
 public record RestorePlan(
     int level,
@@ -33,7 +35,8 @@ public record RestorePlan(
     String place,
     long wallMillis,
     @Nullable String whyIncomplete,
-    List<Group> groups) {
+    List<Group> groups,
+    @Nullable String unconfirmed) {
   static final String FOLDER = "restores";
 
   /**
@@ -42,7 +45,8 @@ public record RestorePlan(
    * @param source its entries are kept up to {@code atMillis}, and the rest are the ledger's
    * @param endHash the hash that the source's log must have at its end; or 0 if that is unknown, or
    *     if not all of its entries are simply kept
-   * @param checkpoint the number of the checkpoint of the source to start from
+   * @param checkpoint the number of the checkpoint of the source to start from, or 0 if none can be
+   *     read
    * @param provedOp the source's last op that is known to have committed
    * @param later the histories after the source, whose entries are the ledger's too
    * @param begun the histories after the source, or after the parting's source, whose {@linkplain
@@ -80,6 +84,25 @@ public record RestorePlan(
       return new LogPoint(source.endOp(), endHash);
     }
 
+    long requireCheckpoint(int group) throws BadArchive {
+      if (checkpoint == 0) {
+        throw new BadArchive(
+            "every checkpoint of group %d is missing or damaged, so only a standby that has followed it can restore it"
+                .formatted(group));
+      }
+      return checkpoint;
+    }
+
+    /** Throws if a standby has read more of a history than an archive holds that is complete. */
+    void checkRead(int group, String history, long readOp) throws BadArchive {
+      long endOp = endOpOf(history);
+      if (complete && endOp >= 0 && readOp > endOp) {
+        throw new BadArchive(
+            "the archive has lost entry %d of group %d, which a standby has read; put its newest objects back and add --afresh, or add --incomplete --afresh"
+                .formatted(endOp + 1, group));
+      }
+    }
+
     /** The last op of a history that the group's restore reads, or -1 if it reads none. */
     long endOpOf(String history) {
       return Stream.concat(Stream.of(source), later.stream())
@@ -92,6 +115,11 @@ public record RestorePlan(
 
   /** A group's entries in one history. {@code endOp} is 0 if it has archived no checkpoint. */
   public record Log(String history, long endOp) {}
+
+  RestorePlan withUnconfirmed(@Nullable String why) {
+    return new RestorePlan(
+        level, request, map, parent, place, wallMillis, whyIncomplete, groups, why);
+  }
 
   /** The last op that each group reads of the one history that may still grow, or 0. */
   long[] parentsEndOps() {
@@ -135,18 +163,15 @@ public record RestorePlan(
   }
 
   /** A standby reads only the archive, so one that has more shows that objects were lost. */
-  public void checkStandby(String followed, Map<Integer, Checkpoint> stored) throws BadArchive {
-    for (int number = 0; number < groups.size(); number++) {
-      Checkpoint has = stored.get(number);
-      long endOp = groups.get(number).endOpOf(followed);
-      if (has != null
-          && has.hash() != 0
-          && endOp >= 0
-          && has.op() > endOp
-          && groups.get(number).complete()) {
-        throw new BadArchive(
-            "the archive has lost entry %d of group %d, which this standby has read; put its newest objects back and add --afresh, or add --incomplete --afresh"
-                .formatted(endOp + 1, number));
+  void checkStandby(String followed, Map<Integer, Checkpoint> stored) throws BadArchive {
+    if (allComplete() && !map.ancestors().contains(followed)) {
+      throw new BadArchive(
+          "this standby has followed history %s, which is not among the archive's histories of this cluster, %s; check [backup], or put its newest objects back and add --afresh, or add --incomplete --afresh"
+              .formatted(followed, map.ancestors()));
+    }
+    for (Map.Entry<Integer, Checkpoint> has : stored.entrySet()) {
+      if (has.getKey() < groups.size() && has.getValue().hash() != 0) {
+        groups.get(has.getKey()).checkRead(has.getKey(), followed, has.getValue().op());
       }
     }
   }

@@ -158,6 +158,13 @@ public final class StoreBuilder {
 
   /** Returns once the store is durable, with the result of each of the node's groups. */
   public List<GroupRestore.Result> build() throws IOException {
+    List<GroupRestore.Result> results = prepare();
+    store.flush();
+    return results;
+  }
+
+  /** The same without the last flush. Until that, a standby's groups stay on their logs on disk. */
+  List<GroupRestore.Result> prepare() throws IOException {
     try {
       stored.keepOnly(groups.keySet());
       catchUp();
@@ -175,8 +182,19 @@ public final class StoreBuilder {
     } finally {
       batches.await();
     }
-    store.flush();
     return groups.values().stream().map(group -> requireNonNull(group.result)).toList();
+  }
+
+  /** Whether a store with these checkpoints has the plan's first state, as only finishing gives. */
+  static boolean isBuilt(RestorePlan plan, int node, Map<Integer, Checkpoint> stored) {
+    return groupsOf(node, plan).stream()
+        .allMatch(
+            group -> {
+              Checkpoint has = stored.get(group);
+              return has != null
+                  && has.members().epoch() >= EPOCH_STEP
+                  && has.members().slots().equals(plan.map().firstMembers().get(group).slots());
+            });
   }
 
   /** How many groups needed no checkpoint, once they are built. */
@@ -193,10 +211,9 @@ public final class StoreBuilder {
       HistoryReader reader =
           new HistoryReader(archive.history(source.getKey()).skippingBadObjects());
       Map<Integer, Long> throughOps = new TreeMap<>();
-      for (Group group : source.getValue()) {
-        if (stored.mayGoOn(group.number, reader)) {
-          throughOps.put(group.number, group.planned.end().op());
-        }
+      List<Integer> numbers = source.getValue().stream().map(it -> it.number).toList();
+      for (int group : stored.thatMayGoOn(numbers, reader)) {
+        throughOps.put(group, plan.groups().get(group).end().op());
       }
       stored.advance(reader, throughOps);
     }
@@ -429,7 +446,7 @@ public final class StoreBuilder {
     /** A checkpoint's time is its uploader's, so its entries may turn out to be too late. */
     private void installCheckpoint() throws IOException {
       CheckpointShelf shelf = archive.history(planned.source().history()).checkpoints(number);
-      long next = planned.checkpoint();
+      long next = planned.requireCheckpoint(number);
       do {
         if (next == 0) {
           throw new BadArchive(

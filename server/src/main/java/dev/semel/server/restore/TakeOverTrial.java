@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -83,21 +84,22 @@ public record TakeOverTrial(
     List<Reading> all = new ArrayList<>();
     for (String name :
         plan.groups().stream().map(it -> it.source().history()).distinct().toList()) {
-      Map<Integer, ArchivedCheckpoint> checkpoints = new TreeMap<>();
-      for (int number = 0; number < plan.groups().size(); number++) {
-        RestorePlan.Group group = plan.groups().get(number);
-        if (group.source().history().equals(name)) {
-          checkpoints.put(
-              number, archive.history(name).checkpoints(number).series().get(group.checkpoint()));
-        }
-      }
+      List<Integer> numbers =
+          IntStream.range(0, plan.groups().size())
+              .filter(it -> plan.groups().get(it).source().history().equals(name))
+              .boxed()
+              .toList();
+      Map<Integer, ArchivedCheckpoint> checkpoints = checkpointsOf(numbers, name, plan);
       List<Reading> noted =
           readToEnd(plan, name, notedIn(name, plan, checkpoints, empty), isChecked);
-      noted.forEach(it -> checkpoints.remove(it.group));
       List<Reading> others = new ArrayList<>();
-      checkpoints.forEach(
-          (group, it) ->
-              others.add(new Reading(group, LogPoint.of(it.checkpoint()), new HeardOps(empty))));
+      for (int group : numbers) {
+        if (noted.stream().noneMatch(it -> it.group == group)) {
+          var _ = plan.groups().get(group).requireCheckpoint(group);
+          LogPoint start = LogPoint.of(Objects.requireNonNull(checkpoints.get(group)).checkpoint());
+          others.add(new Reading(group, start, new HeardOps(empty)));
+        }
+      }
       IoTasks.forEach(
           others,
           it ->
@@ -115,6 +117,24 @@ public record TakeOverTrial(
     return isChecked && all.stream().anyMatch(it -> it.heard.goesBeyond(plan));
   }
 
+  /** By group, the checkpoint that the plan starts from, if it names one. */
+  private Map<Integer, ArchivedCheckpoint> checkpointsOf(
+      List<Integer> groups, String history, RestorePlan plan) throws IOException {
+    Map<Integer, ArchivedCheckpoint> found = new ConcurrentSkipListMap<>();
+    IoTasks.forEach(
+        groups.stream().filter(it -> plan.groups().get(it).checkpoint() > 0).toList(),
+        group ->
+            found.put(
+                group,
+                archive
+                    .history(history)
+                    .checkpoints(group)
+                    .series()
+                    .get(plan.groups().get(group).checkpoint())),
+        workers);
+    return found;
+  }
+
   /** The groups that a node of the standby has brought at least as far as these checkpoints. */
   private Collection<Reading> notedIn(
       String history, RestorePlan plan, Map<Integer, ArchivedCheckpoint> checkpoints, Rows empty)
@@ -124,8 +144,8 @@ public record TakeOverTrial(
       StandbyNote note = notes == null ? null : notes.standby(history).latest(each.id());
       for (Position noted : note == null ? List.<Position>of() : note.groups()) {
         ArchivedCheckpoint checkpoint = checkpoints.get(noted.group());
-        if (checkpoint != null
-            && noted.op() >= checkpoint.op()
+        if (plan.groups().get(noted.group()).source().history().equals(history)
+            && (checkpoint == null || noted.op() >= checkpoint.op())
             && noted.hash() != 0
             && plan.groups().get(noted.group()).endHash() != 0) {
           LogPoint point = new LogPoint(noted.op(), noted.hash());

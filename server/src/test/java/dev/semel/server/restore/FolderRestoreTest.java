@@ -47,10 +47,12 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,8 +140,10 @@ class FolderRestoreTest {
           }
 
           @Override
-          public void drain(String name, Map<Integer, String> addresses) throws IOException {
+          public Planner.Draining drain(String name, Map<Integer, String> addresses)
+              throws IOException {
             var _ = Retention.prune(history, description, millis(80), millis(20));
+            return Planner.Draining.NONE;
           }
         };
 
@@ -299,6 +303,72 @@ class FolderRestoreTest {
   }
 
   @Test
+  void aTakeOverSealsNothingWhileRunningNodesHaveNotConfirmedTheDrain() throws IOException {
+    List<String> events = new ArrayList<>();
+    Planner.Draining unconfirmed =
+        new Planner.Draining() {
+          @Override
+          public String doubt() {
+            return "group 1 is silent";
+          }
+
+          @Override
+          public String shutOut() {
+            events.add("shut out");
+            return doubt();
+          }
+
+          @Override
+          public void close() {
+            events.add("closed");
+          }
+        };
+    Planner.Survivors survivors =
+        new Planner.Survivors() {
+          @Override
+          public List<Shortfall> ask(String name, Map<Integer, String> addresses) {
+            return List.of();
+          }
+
+          @Override
+          public Planner.Draining drain(String name, Map<Integer, String> addresses) {
+            return unconfirmed;
+          }
+        };
+
+    assertThatThrownBy(() -> restore(planner(true, null, Trust.AS_FOUND, "here", survivors)))
+        .hasMessageContaining("group 1 is silent");
+    assertThat(history.isSealed()).isFalse();
+    assertThat(restore(planner(true, null, Trust.INCOMPLETE, "here", survivors)).unconfirmed())
+        .isEqualTo("group 1 is silent");
+    assertThat(events).containsExactly("closed", "shut out", "closed");
+  }
+
+  @Test
+  void onlyATimeDropsALaterHistory() throws IOException {
+    archive(1, decide(1, 10));
+    RestorePlan first = planner(true, null, Trust.AS_FOUND).planFor(1, false, millis(20), random);
+    ArchivedHistory later = archive.history(first.map().cluster());
+    var _ = new StreamWriter(later, 1);
+    Function<Long, Planner> naming =
+        atMillis ->
+            new Planner(
+                archive,
+                "here",
+                archive.vault(),
+                new RestoreRequest(
+                    NODES, true, history.name(), atMillis, Trust.AS_FOUND, true, 60, null),
+                (_, _) -> List.of());
+
+    for (Long atMillis : Arrays.asList(null, millis(30))) {
+      assertThatThrownBy(() -> restore(naming.apply(atMillis)))
+          .hasMessageContainingAll("would drop", "--history " + later.name());
+    }
+    assertThat(later.isSealed()).isFalse();
+    assertThat(restore(naming.apply(millis(15))).source()).isEqualTo(history.name());
+  }
+
+  @Test
   void aTakeOverDrainsNodesThatNoManifestLists() throws IOException {
     List<Integer> drained = new ArrayList<>();
     Planner.Survivors survivors =
@@ -314,8 +384,9 @@ class FolderRestoreTest {
           }
 
           @Override
-          public void drain(String name, Map<Integer, String> addresses) {
+          public Planner.Draining drain(String name, Map<Integer, String> addresses) {
             drained.addAll(addresses.keySet());
+            return Planner.Draining.NONE;
           }
         };
 
@@ -351,8 +422,11 @@ class FolderRestoreTest {
           }
 
           @Override
-          public void shutOut(String name, Map<Integer, String> addresses) {
-            shutOut.add(name);
+          public Planner.Draining drain(String name, Map<Integer, String> addresses) {
+            return () -> {
+              shutOut.add(name);
+              return null;
+            };
           }
         };
 

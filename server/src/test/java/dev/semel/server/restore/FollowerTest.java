@@ -50,6 +50,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby of a history with two groups, whose entries each test chooses. */
 class FollowerTest {
@@ -67,6 +69,9 @@ class FollowerTest {
   private final ArchivedHistory history = archive.history(HISTORY);
   private StoreFolder old;
   private StreamWriter stream;
+
+  /** Writes fail whose names contain this. */
+  private volatile String failing;
 
   @TempDir Path folder;
 
@@ -149,6 +154,112 @@ class FollowerTest {
     FolderRestore.Result result = takeOver(null, Trust.INCOMPLETE);
     assertThat(result.keptGroups()).isOne();
     assertThat(result.lastEntryMillis()).isEqualTo(START);
+  }
+
+  @Test
+  void aNoteBeyondTheArchivesEndStopsARestoreIntoAnEmptyFolder() throws Exception {
+    archive(1, decide(1, 10));
+    follow(1);
+    objects.delete(history.stream(1).nameOf(stream.last()));
+    Folders.delete(folder.resolve("standby"));
+
+    assertThatThrownBy(() -> PlanDraft.verdictOn(HISTORY, archive, "here", null))
+        .hasMessageContaining("lost entry 2 of group 1");
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND))
+        .hasMessageContaining("lost entry 2 of group 1");
+    assertThat(history.isSealed()).isFalse();
+    assertThat(takeOver(null, Trust.INCOMPLETE).lastEntryMillis()).isEqualTo(START);
+  }
+
+  @Test
+  void aStandbyOfAHistoryThatTheArchiveHasLostStopsTheTakeOver() throws Exception {
+    follow(1);
+    try (DataFolder data = DataFolder.open(folder.resolve("standby"))) {
+      data.setFollowedHistory("0000000000bb");
+    }
+
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND))
+        .hasMessageContainingAll("followed history 0000000000bb", "--incomplete");
+    assertThat(history.isSealed()).isFalse();
+  }
+
+  @Test
+  void aStandbyWhoseNodeHasJoinedWithoutItDoesNotShutThatClusterOut() throws Exception {
+    follow(1);
+    RestorePlan plan =
+        planner(null, Trust.AS_FOUND).planFor(1, false, START, new SplittableRandom(2));
+    ArchivedHistory live = archive.history(plan.map().cluster());
+    var _ = new StreamWriter(live, 1);
+
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND))
+        .hasMessageContaining("no longer needed");
+    assertThat(live.isSealed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/successor", "/start/1", "/nodes/1"})
+  void aTakeOverThatFailsLeavesTheStandbyWhole(String write) throws Exception {
+    archive(1, decide(1, 10));
+    follow(1);
+    damage("/groups/1/parts/");
+    failing = write;
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND)).hasMessageContaining("is away");
+    failing = null;
+
+    try (DataFolder data = DataFolder.open(folder.resolve("standby"))) {
+      assertThat(StoreFolder.checkpointsIn(data.store()).get(1).hash())
+          .isEqualTo(checkpointOf(1).hash());
+    }
+    FolderRestore.Result result = takeOver(null, Trust.AS_FOUND);
+    assertThat(result.keptGroups()).isEqualTo(2);
+    assertThat(result.lastEntryMillis()).isEqualTo(START + 10_000);
+  }
+
+  @Test
+  void aTakeOverThatFailsAfterItsLastFlushKeepsWhatItHasBuilt() throws Exception {
+    archive(1, decide(1, 10));
+    follow(1);
+    damage("/groups/1/parts/");
+    Path obstacle = folder.resolve("standby/cluster-map");
+    Consumer<String> obstruct =
+        line -> {
+          if (line.startsWith("Restoring")) {
+            assertThat(obstacle.resolve("inside").toFile().mkdirs()).isTrue();
+          }
+        };
+    FolderRestore first = new FolderRestore(archive, planner(null, Trust.AS_FOUND), 1, obstruct);
+    assertThatThrownBy(() -> first.run(folder.resolve("standby"), false))
+        .hasMessageContaining("cluster-map");
+    Folders.delete(obstacle);
+
+    assertThat(takeOver(null, Trust.AS_FOUND).keptGroups()).isEqualTo(2);
+  }
+
+  @Test
+  void aStandbyNeedsNoDescriptionOfItsOnlyCheckpoint() throws Exception {
+    follow(1);
+    damage("/groups/1/checkpoints/");
+    archive(1, decide(1, 10));
+    assertThat(follow(1).behind()).isEmpty();
+    archive(1, decide(1, 20));
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND)).hasMessageContaining("is damaged");
+
+    Archive lenient = new Archive(archive.vault(), /* skipsBadObjects= */ true);
+    RestoreRequest request =
+        new RestoreRequest(NODES, true, null, null, Trust.INCOMPLETE, true, 60, null);
+    Planner planner = new Planner(lenient, "here", archive.vault(), request, (_, _) -> List.of());
+    FolderRestore restore = new FolderRestore(lenient, planner, 1, _ -> {});
+    assertThatThrownBy(() -> restore.run(folder.resolve("empty"), false))
+        .hasMessageContaining("only a standby");
+    assertThat(history.isSealed()).isFalse();
+    assertThat(restore.run(folder.resolve("standby"), false).lastEntryMillis())
+        .isEqualTo(START + 20_000);
+  }
+
+  private void damage(String part) {
+    objects.objects().entrySet().stream()
+        .filter(it -> it.getKey().contains(part))
+        .forEach(it -> it.getValue()[20] ^= 1);
   }
 
   @Test
@@ -307,9 +418,13 @@ class FollowerTest {
   }
 
   private FolderRestore.Result takeOver(@Nullable Long atMillis, Trust trust) throws IOException {
+    return new FolderRestore(archive, planner(atMillis, trust), 1, _ -> {})
+        .run(folder.resolve("standby"), false);
+  }
+
+  private Planner planner(@Nullable Long atMillis, Trust trust) {
     RestoreRequest request = new RestoreRequest(NODES, true, null, atMillis, trust, true, 60, null);
-    Planner planner = new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of());
-    return new FolderRestore(archive, planner, 1, _ -> {}).run(folder.resolve("standby"), false);
+    return new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of());
   }
 
   private Runnable snapshot() {
@@ -372,7 +487,12 @@ class FollowerTest {
             getClass().getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("get")) {
+              if (failing != null
+                  && arguments != null
+                  && arguments[0].toString().contains(failing)
+                  && method.getName().equals("putIfAbsent")) {
+                throw new IOException("the archive is away");
+              } else if (method.getName().equals("get")) {
                 read.add((String) arguments[0]);
               }
               return method.invoke(objects, arguments);

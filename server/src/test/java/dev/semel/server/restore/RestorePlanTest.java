@@ -48,6 +48,7 @@ class RestorePlanTest {
         "",
         0,
         "one group was detached",
-        List.of(groups));
+        List.of(groups),
+        null);
   }
 }

@@ -41,16 +41,15 @@ record OldNodes(List<Machine> machines, int groups, Runnable pause, GapWatch gap
   }
 
   @Override
-  public void drain(String history, Map<Integer, String> addresses) {
+  public Planner.Draining drain(String history, Map<Integer, String> addresses) {
     Set<Integer> drained = new HashSet<>();
     for (int poll = 0; poll < POLLS_OF_A_DRAIN && drained.size() < groups; poll++) {
       tell((_, host) -> drained.addAll(host.drain().drained()));
     }
-  }
-
-  @Override
-  public void shutOut(String history, Map<Integer, String> addresses) {
-    tell((_, host) -> host.onSealed());
+    return () -> {
+      tell((_, host) -> host.onSealed());
+      return null;
+    };
   }
 
   private void tell(BiConsumer<Integer, Host> request) {
