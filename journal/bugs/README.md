@@ -616,6 +616,7 @@
 | [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
 | [A copy that replaced the archive under running nodes let calls leave](restore/copy-under-running-nodes-lets-calls-leave.md) | fixed |
 | [A crash of all nodes left a gap in the archive](restore/crash-leaves-a-gap.md) | fixed |
+| [A damaged checkpoint barred the standby that had every entry](restore/damaged-checkpoint-bars-the-standby.md) | fixed |
 | [A damaged last segment stopped the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | fixed |
 | [A delete that arrived late removed a confirmed segment](restore/late-delete-leaves-a-hole-in-the-archive.md) | fixed |
 | [A deployment that the archive refused stopped all effects](restore/refused-deploy-stops-all-effects.md) | fixed |
@@ -623,6 +624,7 @@
 | [A destination that was added in the lost time changed a retry's key](restore/added-destination-changes-a-retrys-key.md) | fixed |
 | [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
 | [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | fixed |
+| [A drain that reached nobody counted as done](restore/drain-that-reached-nobody-counts-as-done.md) | fixed |
 | [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
 | [A drill's folders were imported, and could never be released](restore/imported-drill-is-never-released.md) | fixed |
@@ -640,6 +642,7 @@
 | [A jar that was deployed during an outage of the archive stayed unarchived](restore/jar-deployed-while-detached-is-not-archived.md) | fixed |
 | [A killed node's unfinished upload stayed in a folder archive](restore/purged-value-stays-in-an-unfinished-upload.md) | fixed |
 | [A lagging backup's checkpoint hid a damaged segment's loss](restore/lagging-checkpoint-ends-a-note.md) | fixed |
+| [A late follower's advice shut the live cluster out](restore/late-followers-advice-shuts-the-cluster-out.md) | fixed |
 | [A later backup, restored after an earlier one, sends a follow-on again](restore/later-backup-sends-a-follow-on-again.md) | fixed |
 | [A lost node's last segments never expired](restore/purged-value-stays-in-a-lost-nodes-stream.md) | fixed |
 | [A lost object that was not the newest went unnoticed](restore/lost-checkpoint-part-goes-unnoticed.md) | fixed |
@@ -660,6 +663,7 @@
 | [A restore applied one branch's entries to another's checkpoint](restore/restore-joins-two-branches.md) | fixed |
 | [A restore could leave a list wrong, or run a saga's undo message again](restore/restores-upset-lists-and-undo-messages.md) | fixed |
 | [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
+| [A restore ignored what a follower had noted](restore/restore-ignores-a-followers-note.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
 | [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
@@ -677,6 +681,8 @@
 | [A short-lived history made the archive's checks fail for good](restore/short-lived-history-spoils-the-archives-checks.md) | fixed |
 | [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
 | [A shut-out cluster's next primary fenced its successor out](restore/next-primary-shows-an-unarchived-lift.md) | fixed |
+| [A slow bucket outlasted a take-over's drain](restore/slow-bucket-outlasts-the-drain.md) | fixed |
+| [A standby of a lost history took over as complete](restore/standby-of-a-lost-history-counts-as-complete.md) | fixed |
 | [A stray segment hid the archive's end](restore/stray-segment-hides-the-end.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
 | [A take-over from a standby could borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | fixed |
@@ -685,6 +691,7 @@
 | [A take-over refuses a lost message only after the seal](restore/lost-message-is-refused-after-the-seal.md) | fixed |
 | [A take-over sealed the old cluster, and then refused a damaged jar](restore/take-over-seals-and-then-refuses-a-damaged-jar.md) | fixed |
 | [A take-over shut a sound cluster out, and then refused](restore/take-over-before-a-gap-seals-and-then-refuses.md) | fixed |
+| [A take-over that failed used up the standby](restore/failed-take-over-uses-up-the-standby.md) | fixed |
 | [A take-over that met a hole named no time that works](restore/bad-middle-segment-names-no-time.md) | fixed |
 | [A take-over with only the node token lost acknowledged commands](restore/take-over-on-the-nodes-does-not-drain.md) | fixed |
 | [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
@@ -738,6 +745,7 @@
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
 | [Two fail-overs after a restore blocked its release](restore/fail-overs-block-a-release.md) | fixed |
 | [Two restores of a restored cluster chose the same view](restore/two-restores-of-a-restored-cluster-share-a-view.md) | fixed |
+| [`--history` dropped a later history](restore/history-option-drops-a-later-history.md) | fixed |
 | [`backup verify` called an archive sound that could not be restored](restore/verify-skips-the-restores-plan.md) | fixed |
 | [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
 | [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |

@@ -195,6 +195,7 @@
 | [A name that a listing lacks proves nothing](restore/listings-prove-nothing.md) | in force |
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
 | [A standby that repeats no call](restore/standby.md) | in force |
+| [A take-over proves what it keeps](restore/a-take-over-proves-what-it-keeps.md) | in force |
 | [A trial before the seal](restore/trial-before-the-seal.md) | in force |
 | [An archive cannot vouch for its own end](restore/witnesses-of-the-archive.md) | in force |
 | [Any loss in the archive is mended by a note and new checkpoints](restore/mending-the-archive.md) | in force |
