@@ -1,5 +1,5 @@
 import { immediate } from "./immediate.js";
-import type { Duration, Transaction } from "./transaction.js";
+import type { Duration, Records, Transaction } from "./transaction.js";
 
 export interface SignalHandlers<T> {
   /** Runs within `await` or `give`, whichever comes second. */
@@ -8,6 +8,19 @@ export interface SignalHandlers<T> {
   onTimeout: (tx: Transaction) => unknown;
   /** Those that the outcome handlers of `onTimeout` may go on to call. */
   destinations?: readonly string[];
+}
+
+const AWAITED = "~await/";
+const KEPT = "~signal/";
+
+/** @internal Whether the key awaits a signal, which need not be declared. */
+export function isAwaited(records: Records, label: string): boolean {
+  return records.get(AWAITED + label) !== undefined;
+}
+
+/** @internal The value that a signal has kept for its next wait. */
+export function earlyValue(records: Records, label: string): NonNullable<unknown> | undefined {
+  return records.get<NonNullable<unknown>>(KEPT + label);
 }
 
 /**
@@ -19,14 +32,16 @@ export class Signal<T extends NonNullable<unknown>> {
   readonly name: string;
   /** That of the record which keeps a value that nobody has awaited. */
   readonly #kept: string;
+  /** @internal It may fail a run that gives a value while no wait is open. */
+  checkEarly: (tx: Transaction) => void = () => {};
 
   /** @internal */
   constructor(
     label: string,
     private readonly handlers: SignalHandlers<T>,
   ) {
-    this.name = `~await/${label}`;
-    this.#kept = `~signal/${label}`;
+    this.name = AWAITED + label;
+    this.#kept = KEPT + label;
   }
 
   /** Waits for a value, or takes the one that has come already. It replaces an open wait. */
@@ -48,6 +63,7 @@ export class Signal<T extends NonNullable<unknown>> {
       immediate(this.handlers.onValue(tx, value));
       return true;
     }
+    this.checkEarly(tx);
     if (tx.get(this.#kept) === undefined) tx.put(this.#kept, value);
     return false;
   }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Application, Sandbox, State } from "../src/index.js";
+import { Application, type Records, Sandbox, State } from "../src/index.js";
 
 function placed(...items: string[]) {
   const call = (path: string) => ({ destination: "bank", path: `/${path}` });
@@ -75,4 +75,62 @@ test("a history has a line for each outcome of a join, and what its run did come
       ["", ["state", "order", "shipping"]],
     ],
   );
+});
+
+/** Answers a booking as a node would, and returns what its undo and a later query read. */
+function readsOfAnswer(answer: object): unknown[] {
+  const reads: unknown[] = [];
+  const app = new Application("shop");
+  const order = app.workflow<true>(new State("order", "new"), { done: "paid", stuck: "stuck" });
+  const read = (records: Records) => reads.push(order.resultOf(records, "booking"));
+  order.step(
+    "booking",
+    () => ({ destination: "bank" }),
+    (tx) => ({ destination: "bank", body: read(tx) }),
+  );
+  app.command("place", { input: String }, (tx) => order.start(tx, true)).query("read", read);
+  const given = (line: string) => app.answer(line.replaceAll('"body":"?"', JSON.stringify(answer).slice(1, -1)));
+  const shop = new Sandbox({ name: "shop", answer: given } as unknown as Application, ["bank"]);
+  shop.command("k", "place");
+  shop.call("bank", "").succeed("?");
+  shop.query("k", "read");
+  return reads;
+}
+
+test("an answer that is not JSON is kept, and one that was cut is not taken for the whole", () => {
+  assert.deepEqual(readsOfAnswer({ text: "BK-417" }), ["BK-417", "BK-417"]);
+  assert.deepEqual(readsOfAnswer({ text: "?", base64: "/w==" }), [Buffer.of(255), Buffer.of(255)]);
+  assert.throws(() => readsOfAnswer({ text: '{"id":', truncated: true }), /was cut short/);
+});
+
+/** Refuses the first of some items, and returns the item that a retry gives to code that lists others. */
+function retried(first: unknown[], later: unknown[]): unknown {
+  let items = first;
+  const given: unknown[] = [];
+  const app = new Application("shop");
+  const order = app.workflow<true>(new State("order", "new"), { done: "paid", stuck: "stuck" });
+  const pay = (_: unknown, item: unknown) => ({ destination: "bank", body: given.push(item) });
+  order.each("paying", () => items, pay, "unpaid");
+  app.command("place", { input: String }, (tx) => order.start(tx, true));
+  app.command("retry", { input: String }, (tx) => order.retry(tx));
+  const shop = new Sandbox(app, ["bank"]);
+  shop.command("k", "place");
+  for (const [place, effect] of shop.effects().entries()) place === 0 ? effect.refuse(402) : effect.succeed();
+  items = later;
+  shop.command("k", "retry");
+  assert.equal(given.length, first.length + 1);
+  return given.at(-1);
+}
+
+test("an item that no record can hold is found by its value, or fails the run", () => {
+  const [ann, bob] = [new Date(1), new Date(2)].map((at) => ({ at, tags: new Set(["x", "y"]) }));
+  assert.deepEqual(retried([ann, bob], [bob, { tags: new Set(["y", "x"]), at: new Date(1) }]), ann);
+  assert.throws(() => retried([ann, bob], [bob]), /no longer gives an item/);
+  const [long, other] = ["a", "b"].map((it) => it.repeat(100_000));
+  assert.equal(retried([long, other], [other, long]), long);
+});
+
+test("a stored item is not given to code that expects other fields", () => {
+  assert.deepEqual(retried([{ to: "ann", cents: 1 }], [{ to: "bob" }]), { to: "ann", cents: 1 });
+  assert.throws(() => retried([{ to: "ann", cents: 1 }], [{ to: "ann", amount: 1 }]), /no longer gives an item/);
 });

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
  * wait. Exactly one of its two handlers ends each wait, unless that is cancelled.
  */
 public final class Signal<T> {
+  private static final String AWAITED = "~await/";
+  private static final String KEPT = "~signal/";
+
   /** That of the record which marks a wait, and of the wait's timer and its command. */
   private final String name;
 
@@ -20,9 +23,12 @@ public final class Signal<T> {
   private final Class<T> type;
   private final BiConsumer<Transaction, T> onValue;
 
+  /** It may fail a run that gives a value while no wait is open. */
+  private Consumer<Transaction> checkEarly = tx -> {};
+
   private Signal(String name, Class<T> type, BiConsumer<Transaction, T> onValue) {
-    this.name = "~await/" + name;
-    this.kept = "~signal/" + name;
+    this.name = AWAITED + name;
+    this.kept = KEPT + name;
     this.type = type;
     this.onValue = onValue;
   }
@@ -76,7 +82,9 @@ public final class Signal<T> {
       cancel(tx);
       onValue.accept(tx, value);
       return true;
-    } else if (tx.get(kept, byte[].class).isEmpty()) {
+    }
+    checkEarly.accept(tx);
+    if (tx.get(kept, byte[].class).isEmpty()) {
       tx.put(kept, value);
     }
     return false;
@@ -87,5 +95,19 @@ public final class Signal<T> {
     tx.delete(name);
     tx.delete(kept);
     tx.unschedule(name);
+  }
+
+  void beforeKeeping(Consumer<Transaction> check) {
+    checkEarly = check;
+  }
+
+  /** Whether the key awaits a signal, which need not be declared. */
+  static boolean isAwaited(Records records, String name) {
+    return records.get(AWAITED + name, byte[].class).isPresent();
+  }
+
+  /** The value that a signal has kept for its next wait. */
+  static Optional<byte[]> earlyValue(Records records, String name) {
+    return records.get(KEPT + name, byte[].class);
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.server.deploy;
 
+import dev.semel.api.ReservedNames;
 import dev.semel.app.Handlers;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,10 @@ final class DroppedParts {
           now.outcomeNames().stream()
               .filter(handler -> !then.outcomeNames().contains(handler))
               .forEach(it -> dropped.add("the outcome handler " + it + " of " + name));
+          // A flow waits for a library's timer as it does for an outcome.
+          now.commandNames().stream()
+              .filter(it -> ReservedNames.isOfLibrary(it) && !then.commandNames().contains(it))
+              .forEach(it -> dropped.add("the timer's command " + it + " of " + name));
         });
     return dropped;
   }

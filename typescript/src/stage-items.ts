@@ -1,0 +1,106 @@
+import { createHash } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
+import { immediate } from "./immediate.js";
+import { writeJson, writeRecord } from "./json.js";
+
+/** A stage's items then take about 64 KiB at most, of the 1 MiB that a run may decide. */
+const LONGEST_JSON = 2 << 10;
+
+/**
+ * @internal An item as it was when its stage began. Other code may list the items in another order or leave some out, so
+ * a later run finds one by its value. One that is long, or that no record can hold, needs code that still lists it.
+ */
+export type StoredItem = { value: unknown } | { digest: string };
+
+/** @internal How a workflow's stage gets its items from the input, and finds one of them again. */
+export class StageItems<I, T> {
+  constructor(
+    readonly stage: string,
+    private readonly listing: (input: I) => readonly T[],
+    /** Whether the input is its one item, so that none is stored. */
+    private readonly isStep: boolean,
+  ) {}
+
+  of(input: I): readonly T[] {
+    return immediate(this.listing(input));
+  }
+
+  store(items: readonly T[]): StoredItem[] {
+    if (this.isStep) return [];
+    const byDigest = new Map<string, T>();
+    return items.map((value) => {
+      if (fitsRecord(value)) return { value };
+      const digest = digestOf(value);
+      if (byDigest.has(digest) && !isDeepStrictEqual(byDigest.get(digest), value)) {
+        throw new TypeError(`two items of the stage ${this.stage} look alike and are not equal; use plain data`);
+      }
+      byDigest.set(digest, value);
+      return { digest };
+    });
+  }
+
+  /** The item that had this place when the stage began. The package of feature level 12 stored no items. */
+  at(input: I, stored: readonly StoredItem[] | undefined, place: number): T {
+    if (stored !== undefined && (stored.length === 0) !== this.isStep) {
+      const kind = this.isStep ? "an each" : "a step";
+      throw new Error(`this key began the stage ${this.stage} as ${kind}; deploy code that declares it so`);
+    }
+    const present = this.of(input);
+    const item = stored?.[place];
+    if (item !== undefined && "value" in item) {
+      if (present.length === 0 || present.some((it) => hasShapeOf(item.value, it))) return item.value as T;
+    } else {
+      const index = item === undefined ? place : present.findIndex((it) => digestOf(it) === item.digest);
+      if (index >= 0 && index < present.length) return present[index] as T;
+    }
+    throw new Error(`the stage ${this.stage} no longer gives an item with which it began; deploy code that does`);
+  }
+
+  /** Whether the stored input fixes the items' places, since they are one of its own arrays. */
+  areInStoredOrder(input: I): boolean {
+    const stored = writeJson(input);
+    const items = this.of(input);
+    const holds = (value: unknown): boolean => value === items || (isObject(value) && Object.values(value).some(holds));
+    return this.isStep || (holds(input) && writeJson(input) === stored);
+  }
+}
+
+/** @internal It ignores the order of fields, sets and maps. Digests are stored, so a value's must never change. */
+export function digestOf(value: unknown): string {
+  return createHash("sha256").update(describe(value)).digest("base64url").slice(0, 16);
+}
+
+function describe(value: unknown): string {
+  if (!isObject(value)) return JSON.stringify([typeof value, String(value)]);
+  if (Array.isArray(value)) return `[${value.map(describe).join()}]`;
+  if ("toJSON" in value && typeof value.toJSON === "function") return describe(value.toJSON());
+  const parts: unknown[] = value instanceof Map || value instanceof Set ? [...value] : Object.entries(value);
+  if (parts.length === 0 && !(value instanceof Map || value instanceof Set || fitsRecord(value))) {
+    throw new TypeError(`a ${value.constructor.name} shows no fields, so it cannot be in a stage's item`);
+  }
+  return `{${parts.map(describe).sort().join()}}`;
+}
+
+function fitsRecord(value: unknown): boolean {
+  try {
+    return value !== undefined && Buffer.byteLength(writeRecord(value)) <= LONGEST_JSON;
+  } catch {
+    return false;
+  }
+}
+
+/** Whether code that takes the sample would find each field that it expects. */
+function hasShapeOf(value: unknown, sample: unknown): boolean {
+  if (value === null || sample === null || sample === undefined) return true;
+  if (!isObject(value) || !isObject(sample)) return kindOf(value) === kindOf(sample);
+  if (Array.isArray(value) || Array.isArray(sample)) return Array.isArray(value) && Array.isArray(sample);
+  return Object.entries(sample).every(([name, field]) => hasShapeOf(Reflect.get(value, name), field));
+}
+
+function kindOf(value: unknown): string {
+  return typeof value === "bigint" ? "number" : typeof value;
+}
+
+function isObject(value: unknown): value is object {
+  return typeof value === "object" && value !== null;
+}
