@@ -202,7 +202,14 @@ class MarketplaceTest extends ProcessTest {
           .matches(
               "(!/authorisations)?|/authorisations (!/bookings |/bookings !?/cancellations )?!?/voids");
       boolean isLeft = calls.contains("!/voids") || calls.contains("!/cancellations");
-      assertThat(end).as(order).isEqualTo(isLeft ? "needs-staff" : "cancelled");
+      boolean hadArrived =
+          runs.valueStream()
+              .takeWhile(it -> !it.path("did").toString().contains("order -> cancelling"))
+              .anyMatch(it -> it.path("ran").asText().equals("scan"));
+      assertThat(end).as(order).isEqualTo(isLeft || hadArrived ? "needs-staff" : "cancelled");
+      if (hadArrived) {
+        assertThat(runs.findValuesAsText("ran")).as(order).doesNotContain("cancel");
+      }
     }
     return end;
   }
