@@ -76,12 +76,13 @@ final class CheckUpgradeCommand implements Callable<Integer> {
   private void check(ClusterFile file) throws IOException, InterruptedException {
     ClusterStatus status = checkCluster(file);
     if (given != null) {
-      checkGivenJars(given, file, status);
-    } else if (status == null || status.deployment().number() == 0) {
+      noteIfOthersRun(given, status);
+    }
+    if (status == null || status.deployment().number() == 0) {
       // Until the first deployment is logged, nodes run what their files name.
-      new JarChecks(file, report).run(file.applications());
+      new JarChecks(file, null, report).run(given == null ? file.applications() : given);
     } else {
-      checkDeployedJars(file, status);
+      checkDeployment(file, status.deployment().jars());
     }
     report.review().addAll(DestinationFindings.of(file.destinations()));
     noteWhatIsBeyondReach(file);
@@ -103,39 +104,44 @@ final class CheckUpgradeCommand implements Callable<Integer> {
     }
   }
 
-  private void checkGivenJars(List<Path> jars, ClusterFile file, @Nullable ClusterStatus status)
+  /** The jars run with the settings that were deployed with them, whatever the file says. */
+  private void checkDeployment(ClusterFile file, List<Jar> running)
       throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory("semel-jars");
+    try (ClusterAdmin admin = new ClusterAdmin(file)) {
+      Deployer deployer = new Deployer(admin, output::progress);
+      new JarChecks(file, deployer.current().settings(), report)
+          .run(given == null ? download(running, deployer, folder) : given);
+    } catch (IOException e) {
+      report.unchecked().add("the jars and their settings: " + e.getMessage());
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private static List<Path> download(List<Jar> running, Deployer deployer, Path folder)
+      throws IOException {
+    List<Path> jars = new ArrayList<>();
+    for (Jar jar : running) {
+      // Findings name a jar by its file, and two jars may have one name.
+      Path own = Files.createDirectory(folder.resolve(Integer.toString(jars.size())));
+      String name = jar.name().replaceAll("[^\\w.-]|^\\.", "_");
+      jars.add(Files.write(own.resolve(name), deployer.download(jar)));
+    }
+    return jars;
+  }
+
+  private void noteIfOthersRun(List<Path> jars, @Nullable ClusterStatus status) throws IOException {
     List<Jar> described = new ArrayList<>();
     for (Path jar : jars) {
       described.add(JarFiles.describe(jar));
     }
-    new JarChecks(file, report).run(jars);
     if (status != null && !Deployment.same(described, status.deployment().jars())) {
       report
           .unchecked()
           .add(
               "the jars that run, which are not these but %s; deploy these with the running version, and check again"
                   .formatted(status.deployment().jars()));
-    }
-  }
-
-  private void checkDeployedJars(ClusterFile file, ClusterStatus status)
-      throws IOException, InterruptedException {
-    Path folder = Files.createTempDirectory("semel-jars");
-    try (ClusterAdmin admin = new ClusterAdmin(file)) {
-      Deployer deployer = new Deployer(admin, output::progress);
-      List<Path> jars = new ArrayList<>();
-      for (Jar jar : status.deployment().jars()) {
-        // Findings name a jar by its file, and two jars may have one name.
-        Path own = Files.createDirectory(folder.resolve(Integer.toString(jars.size())));
-        String name = jar.name().replaceAll("[^\\w.-]|^\\.", "_");
-        jars.add(Files.write(own.resolve(name), deployer.download(jar)));
-      }
-      new JarChecks(file, report).run(jars);
-    } catch (IOException e) {
-      report.unchecked().add("the jars and their settings: " + e.getMessage());
-    } finally {
-      Folders.delete(folder);
     }
   }
 

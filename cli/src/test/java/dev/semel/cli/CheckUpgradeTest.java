@@ -100,6 +100,20 @@ class CheckUpgradeTest {
     }
   }
 
+  /** It needs a setting. */
+  public static final class Priced implements Application {
+    @Override
+    public String name() {
+      return "priced";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      long fee = Long.parseLong(settings.text("fee", ""));
+      registry.query("fee", (_, _) -> fee);
+    }
+  }
+
   /** It needs what only a node has. */
   public static final class Failing implements Application {
     @Override
@@ -274,7 +288,7 @@ class CheckUpgradeTest {
     try (LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
       String settings = "groups = 2\nloops = 1\nsettings.sound.token = '${file:token}'\n";
       cluster.configure(settings + "applications = ['Sound.jar']", 3).startAll();
-      cluster.await(it -> it.deployment().number() == 1);
+      cluster.await(it -> it.healthy() && it.runsJars());
       config = cluster.config();
       assertThat(Run.on(cluster, "check-upgrade").succeeded().out())
           .contains("This command cannot check:")
@@ -297,6 +311,22 @@ class CheckUpgradeTest {
       cluster.node(3).kill();
       cluster.await(ClusterStatus::serving);
       assertOneEach(check("--reviewed").unchecked(), "node 3, which gave no answer");
+    }
+  }
+
+  @Test
+  void jarsAreTriedWithTheirDeployedSettingsAndNotTheFiles() throws Exception {
+    Path jar = Jars.of(folder, Priced.class);
+    try (LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
+      String fee = "settings.priced.fee = '30'\n";
+      cluster.configure("groups = 1\nloops = 1\n" + fee + "applications = ['Priced.jar']", 1);
+      cluster.startAll();
+      cluster.await(it -> it.healthy() && it.runsJars());
+      String stale = Files.readString(cluster.config()).replace(fee, "settings.gone.a = 1\n");
+      config = Files.writeString(cluster.config().resolveSibling("stale.toml"), stale);
+
+      Run.of("check-upgrade", "-c=" + config).succeeded();
+      Run.of("check-upgrade", "-c=" + config, jar.toString()).succeeded();
     }
   }
 

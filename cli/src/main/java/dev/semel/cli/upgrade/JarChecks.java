@@ -3,8 +3,10 @@ package dev.semel.cli.upgrade;
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
+import dev.semel.format.JarSettings;
 import dev.semel.server.apps.Applications;
 import dev.semel.server.apps.JarFindings;
+import dev.semel.server.config.ApplicationSecrets;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.deploy.SettingsFindings;
 import dev.semel.server.destinations.DestinationSettings;
@@ -20,6 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a deployment's checks of jars and settings, but goes on past each refusal. It runs every
@@ -37,8 +40,12 @@ public final class JarChecks {
   private final Map<String, Handlers> apps = new TreeMap<>();
   private final ClassReview classes = new ClassReview();
 
-  public JarChecks(ClusterFile file, UpgradeReport report) {
+  /** Null if the cluster has logged none, and so runs with the file's. */
+  private final @Nullable JarSettings logged;
+
+  public JarChecks(ClusterFile file, @Nullable JarSettings logged, UpgradeReport report) {
     this.file = file;
+    this.logged = logged;
     this.report = report;
   }
 
@@ -52,7 +59,12 @@ public final class JarChecks {
       report.review().addAll(classes.points(apps));
     }
     if (allRegistered) {
-      report.mend().addAll(SettingsFindings.of(file, apps));
+      report
+          .mend()
+          .addAll(
+              logged == null
+                  ? SettingsFindings.of(file, apps)
+                  : SettingsFindings.unreadIn(logged, apps));
     } else {
       report.unchecked().add("the settings, since only a registered application names its own");
     }
@@ -108,10 +120,11 @@ public final class JarChecks {
 
   /** An operator's machine may lack the secrets, and most applications only keep their text. */
   private Settings settingsOf(String application) {
+    JarSettings written = logged == null ? file.writtenSettings() : logged;
     try {
-      return file.settingsOf(application);
+      return ApplicationSecrets.fill(written, application, file.folder());
     } catch (IllegalArgumentException unreadSecret) {
-      return new Settings(file.writtenSettings().of(application));
+      return new Settings(written.of(application));
     }
   }
 }

@@ -6,12 +6,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.semel.processes.JavaProcess;
+import dev.semel.receiver.file.FileJournal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's JVM options avoid a fault of the optimising compiler. */
 class CompiledBranchTest {
@@ -33,6 +36,27 @@ class CompiledBranchTest {
       try (JsonParser in = JSON.createParser(answer)) {
         in.nextToken();
       }
+    }
+  }
+
+  /** A user's service. */
+  static final class Service {
+    private Service() {}
+
+    public static void main(String[] arguments) throws IOException {
+      FileJournal.open(Path.of(arguments[0])).close();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: libraries-lack-the-compilers-guard")
+  void aReceiverDoesNotRunWithTheFaultyOptimisation(@TempDir Path folder) throws Exception {
+    List<String> journal = List.of(folder.resolve("journal").toString());
+    try (JavaProcess jvm =
+        new JavaProcess(
+            List.of("-XX:+SplitIfBlocks"), Service.class, journal, folder.resolve("out"))) {
+      assertThat(jvm.process().waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(jvm.output()).contains("-XX:-SplitIfBlocks");
     }
   }
 

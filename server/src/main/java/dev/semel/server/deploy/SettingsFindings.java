@@ -58,7 +58,8 @@ public final class SettingsFindings {
     return app != null && app.isJar() && !app.settings().unread().contains(setting.name());
   }
 
-  static List<String> unreadIn(JarSettings settings, Map<String, Handlers> apps) {
+  /** All that stops a node from loading settings which are logged already. */
+  public static List<String> unreadIn(JarSettings settings, Map<String, Handlers> apps) {
     return settings.without(it -> isRead(it, apps)).all().stream()
         .map(it -> whyUnread(it, apps.get(it.application())))
         .distinct()
