@@ -204,6 +204,7 @@
 | [The restart wait never ended beside silent members](cluster/restart-wait-never-ended.md) | fixed |
 | [Two processes that claimed one node's address displaced each other](cluster/two-processes-claim-one-address.md) | fixed |
 | [Unfinished health checks filled the heap](cluster/unfinished-health-checks-fill-the-heap.md) | fixed |
+| [`check-upgrade` ignored the deployed settings](cluster/check-upgrade-ignores-the-deployed-settings.md) | fixed |
 | [`check-upgrade` missed a chosen key in a backlog](cluster/check-upgrade-misses-a-chosen-key-in-a-backlog.md) | fixed |
 | [`may-stop` counted a member whose disk had stopped](cluster/may-stop-counts-a-stuck-disk.md) | fixed |
 | [`nodes add` committed addresses at which nothing listened](cluster/nodes-add-takes-dead-addresses.md) | fixed |
@@ -523,6 +524,7 @@
 | Page | Status |
 |---|---|
 | [A slewed clock stops the effects of receivers far from their database](receivers/slewed-clock-stops-distant-receivers.md) | open |
+| [The libraries lack the guard against the compiler's fault](receivers/libraries-lack-the-compilers-guard.md) | open |
 | [A bad block hid the end of a receiver's journal](receivers/journal-hides-a-bad-last-block.md) | fixed |
 | [A busy receiver's compaction never ended](receivers/busy-receivers-compaction-never-ends.md) | fixed |
 | [A copy of a receiver's journal could hold half a compaction, and open](receivers/copy-holds-half-a-compaction.md) | fixed |
