@@ -53,16 +53,11 @@ public final class NodeApplications {
           && named.isMetBy(deployment.jars(), deployment.settings());
     }
 
-    /**
-     * What a group's log must name next, which is most often what it names now.
-     *
-     * @param logsSettings whether the group's feature level allows that. Until it does, it takes no
-     *     deployment that has settings, since a node that read of it there would use its own.
-     */
-    public Deployment successorOf(Deployment named, boolean logsSettings) {
+    /** What a group's log must name next, which is most often what it names now. */
+    public Deployment successorOf(Deployment named) {
       Deployment own = committed();
-      Deployment next = logsSettings || !own.hasSettings() ? named.later(own) : named;
-      if (!logsSettings || next.hasSettings()) {
+      Deployment next = named.later(own);
+      if (next.hasSettings()) {
         return next;
       }
       return switch (standing) {

@@ -4,7 +4,6 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
@@ -13,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class AnswerHeadersTest {
   private final TestGroup group = new TestGroup(1);
@@ -25,25 +23,6 @@ class AnswerHeadersTest {
         List.of(
             Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1))
                 .withReplies(ReplyRules.HTTP_STATUS.keeping(List.of("location", "etag"))));
-  }
-
-  /** The last release would read the mark of stored headers as a part of the status. */
-  @ParameterizedTest
-  @ValueSource(ints = {201, 402})
-  void noHeaderIsKeptUntilEveryMemberCanReadOne(int status) {
-    group.featureLevel = FeatureLevel.FEWER_CHOICES - 1;
-    group.services.get("pay").instead = _ -> response(status, "{}", "location", "/c/1");
-    app.onOutcome = (tx, it) -> tx.put("heard", it.status() + " " + it.headers());
-    group.newView();
-    app.run(tx -> tx.emit(Effect.call("pay", "/charges", "o").then(Scripted.OUTCOME)));
-    group.runSeconds(3);
-    assertThat(app.read("heard")).contains(status + " {}");
-
-    group.featureLevel = FeatureLevel.FEWER_CHOICES;
-    group.runSeconds(1);
-    app.run(tx -> tx.emit(Effect.call("pay", "/charges", "p").then(Scripted.OUTCOME)));
-    group.runSeconds(3);
-    assertThat(app.read("heard")).contains(status + " {location=/c/1}");
   }
 
   @ParameterizedTest

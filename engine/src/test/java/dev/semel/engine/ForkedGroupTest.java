@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
 import dev.semel.format.Comparisons;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
@@ -176,19 +175,6 @@ class ForkedGroupTest {
 
     assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
     assertThat(mayUpload()).isTrue();
-  }
-
-  @Test
-  void aGroupAtLevel11KeepsThatLevelsForm() {
-    TestGroup mixed = new TestGroup(1);
-    mixed.featureLevel = FeatureLevel.SPACED_RESTORES;
-    mixed.isArchived = true;
-    mixed.newView().runSeconds(1);
-    assertThat(mixed.primary.attachment().comparisons().isKept()).isFalse();
-
-    mixed.featureLevel = FeatureLevel.FEWER_CHOICES;
-    mixed.runSeconds(1);
-    assertThat(mixed.primary.attachment().comparisons().is(1, Comparisons.State.MATCHED)).isTrue();
   }
 
   @Test

@@ -3,9 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.app.WriteSet;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -51,20 +49,5 @@ class FormerChosenKeysTest extends RestoreFixture {
 
     assertThat(heard).containsExactly(true);
     assertThat(group.openEffects()).isZero();
-  }
-
-  @Test
-  void itIsNotGivenUpWhileAnOlderNodeMayStillSendAnEqualCall() {
-    var giveUp =
-        new GroupRequest.ResolveEffect(
-            theUnknown(),
-            ServiceAnswer.ofStatus(402, new byte[0], false),
-            EffectReport.State.UNKNOWN,
-            0);
-    group.otherGroupsLevel = FeatureLevel.FEWER_CHOICES - 1;
-    assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Failure.class);
-
-    group.otherGroupsLevel = FeatureLevel.FEWER_CHOICES;
-    assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Effects.class);
   }
 }

@@ -3,7 +3,6 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.primary.port.Destination;
@@ -281,17 +280,5 @@ class HeldRefusalsTest {
         .isEqualTo(isReleased ? EffectReport.State.REFUSED : EffectReport.State.BACKING_OFF);
     assertThat(shown.mayHaveActed()).isEqualTo(!isReleased);
     assertThat(shown.bodies().answer().text()).isEqualTo(DECLINE);
-  }
-
-  @Test
-  void itIsUnknownAtOnceWhileAMemberMayRunAReleaseThatCannotReadIt() {
-    group.featureLevel = FeatureLevel.SPACED_RESTORES;
-    restartWith(1);
-    lone.runSeconds(20);
-    cancel();
-    group.newView().release();
-    lone.runSeconds(20);
-    assertThat(pay.calls).hasSize(1);
-    assertThat(group.report("pay").unknown()).isOne();
   }
 }

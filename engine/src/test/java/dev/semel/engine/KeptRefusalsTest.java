@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
@@ -127,16 +126,6 @@ class KeptRefusalsTest {
     assertThat(stored()).containsExactly("");
     assertThat(erasures() > erasuresBefore).isEqualTo(delayMillis > 0 || isDiskFull);
     group.newView();
-    assertThat(show(id)).isEqualTo(new EffectReport.Bodies(null, null, 402, null));
-  }
-
-  @Test
-  void noBodyIsKeptWhileAMemberMayRunAnEarlierRelease() {
-    group.featureLevel = FeatureLevel.SPACED_RESTORES;
-    start(REASON);
-    EffectId id = refund(CHARGE);
-    lone.runSeconds(1);
-    assertThat(stored()).containsExactly("");
     assertThat(show(id)).isEqualTo(new EffectReport.Bodies(null, null, 402, null));
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.base.ByteReader;
 import dev.semel.format.EntryTime;
-import dev.semel.format.FeatureLevel;
 import dev.semel.rows.Block;
 import dev.semel.rows.RowHash;
 import java.time.Duration;
@@ -16,18 +15,13 @@ class LzLevelTest {
   private final Scripted app = new Scripted(group);
 
   @Test
-  void blocksAreLzOnlyOnceTheGroupIsAtLevel12() {
-    group.featureLevel = FeatureLevel.FEWER_CHOICES - 1;
+  void blocksAreLzAndReadBack() {
     group.newView().runSeconds(1);
-    assertThat(writesLz("old")).isFalse();
-
-    group.featureLevel = FeatureLevel.FEWER_CHOICES;
-    group.runSeconds(1);
     assertThat(writesLz("new")).isTrue();
 
     group.checkpoint();
     group.newView();
-    assertThat(app.read("old")).isEqualTo(app.read("new")).contains("again");
+    assertThat(app.read("new")).contains("again");
   }
 
   private boolean writesLz(String name) {

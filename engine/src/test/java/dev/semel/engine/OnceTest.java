@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Transaction;
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
@@ -227,18 +226,5 @@ class OnceTest extends OnceFixture {
         .isEqualTo("034697e7c16d33ad6a7481a90d635fce54bf00 c9cad7ec-aac0-4366-baea-0987beb9a689");
     assertThat(List.of(keyOf.apply(7L, "pay"), keyOf.apply(8L, "pay"), keyOf.apply(7L, "ship")))
         .doesNotHaveDuplicates();
-  }
-
-  @Test
-  void aGroupWithAnOlderNodeTakesNoName() {
-    group.featureLevel = FeatureLevel.FEWER_CHOICES - 1;
-    start(DestinationKind.FENCED);
-
-    assertThat(isTaken()).isFalse();
-    assertThat(app.run(tx -> assertThatThrownBy(() -> tx.emit(refund(1)))))
-        .isInstanceOfSatisfying(
-            GroupReply.Failure.class,
-            it -> assertThat(it.problem()).isEqualTo(GroupReply.Problem.OVERLOADED));
-    assertThat(pay.calls).isEmpty();
   }
 }

@@ -121,9 +121,6 @@ final class TestGroup {
   /** While a member is down, the group's own level does not rise. */
   boolean lacksAMember;
 
-  /** That of the heard nodes which hold only other groups. */
-  int otherGroupsLevel = Engine.FEATURE_LEVEL;
-
   long wallMillis = 1_800_000_000_000L;
 
   /** Whether only a bare majority is up, and one of its clocks is an hour slow. */
@@ -557,11 +554,6 @@ final class TestGroup {
       return isArchived
           ? new ArchiveProgress(ArchiveProgress.Use.EFFECTS_GO_ON, 1, true, commit, false, false)
           : archive.get();
-    }
-
-    @Override
-    public int peersLevel() {
-      return Math.min(featureLevel, otherGroupsLevel);
     }
 
     @Override

@@ -52,7 +52,7 @@ public final class FeatureLevel {
   public static final int STORED_EFFECTS = 13;
 
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
-  public static final int LOWEST_WRITTEN = SPACED_RESTORES;
+  public static final int LOWEST_WRITTEN = FEWER_CHOICES;
 
   /** The highest that this release supports. */
   public static final int HIGHEST = STORED_EFFECTS;

@@ -4,7 +4,6 @@ import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallRules.Objection;
 import dev.semel.calls.CallState.Doubt;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
@@ -227,10 +226,6 @@ public final class OperatorControls {
       return UNDER_WAY;
     } else if (state == State.IN_FLIGHT) {
       return ruleOn(new CallEvent.Resolve(resolve.answer()), resolve.repeats(), effect);
-    } else if (effect.row().intent().hasChosenKey()
-        && !resolve.answer().succeeded()
-        && ports.peersLevel() < FeatureLevel.FEWER_CHOICES) {
-      return "a node of an earlier release may still send an equal call under its chosen key; finish the upgrade, and then look at the service's records again";
     } else if (expected != null && expected != state) {
       return "it was expected to be " + expected.label();
     } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {

@@ -3,7 +3,6 @@ package dev.semel.engine.command;
 import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
 import dev.semel.format.Deployment;
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Map;
@@ -35,8 +34,7 @@ public final class GroupApplications {
   /** Logs the switch to the node's jars if they are later ones. Call it between two decisions. */
   public void follow() {
     NodeApplications.Installed installed = node.installed();
-    Deployment next =
-        installed.successorOf(named, log.featureLevel() >= FeatureLevel.FEWER_CHOICES);
+    Deployment next = installed.successorOf(named);
     if (!next.equals(named)) {
       named = next;
       log.setGroupFields(named.addedTo(log.groupFields()));

@@ -74,11 +74,6 @@ record EnginePorts(
   }
 
   @Override
-  public int peersLevel() {
-    return cluster.hearing.featureLevel();
-  }
-
-  @Override
   public long busyNanos() {
     return executor.loop().busyNanos();
   }

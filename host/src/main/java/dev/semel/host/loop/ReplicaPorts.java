@@ -1,6 +1,5 @@
 package dev.semel.host.loop;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
@@ -43,12 +42,8 @@ record ReplicaPorts(
   }
 
   @Override
-  public long wallMillisFor(Member primary) {
-    ClusterHealth health = cluster.health();
-    return Math.min(health.featureLevelOf(cluster.self), health.featureLevelOf(primary))
-            < FeatureLevel.FEWER_CHOICES
-        ? Message.PrepareOk.NO_CLOCK
-        : Math.max(1, cluster.clocks().ownMillis());
+  public long wallMillis() {
+    return Math.max(1, cluster.clocks().ownMillis());
   }
 
   @Override

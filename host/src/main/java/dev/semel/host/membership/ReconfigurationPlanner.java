@@ -2,7 +2,6 @@ package dev.semel.host.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.vsr.commit.Primary;
@@ -44,7 +43,7 @@ public record ReconfigurationPlanner(
     // A learner with no room may never catch up, so it waits for all that have some. Of two
     // repairs, the one under way goes on, or each would keep undoing the other's copy. A member
     // that is to leave rejoins only if no successor can take its place.
-    return Stream.concat(Stream.concat(rejoinings(), replacements()), additions(featureLevel))
+    return Stream.concat(Stream.concat(rejoinings(), replacements()), additions())
         .filter(step -> clusterHealth.featureLevelOf(step.learner()) >= featureLevel)
         .min(
             Comparator.comparing((Reconfiguration it) -> lacksRoom(it.learner()))
@@ -84,15 +83,13 @@ public record ReconfigurationPlanner(
    * The steps for a group that has too few members. One of four bears no more failures than one of
    * three, and may not bear a zone's, so a group of three first needs all of its members.
    */
-  private Stream<Reconfiguration> additions(int featureLevel) {
+  private Stream<Reconfiguration> additions() {
     boolean isWhole = members.slots().stream().allMatch(it -> clusterHealth.of(it) != null);
     List<Member> learners = learners();
     boolean mayGoOn =
         members.size() % 2 == 0
             || (isWhole && learners.size() >= Math.min(2, assigned().size() - members.size()));
-    if (members.size() >= assigned().size()
-        || featureLevel < FeatureLevel.FEWER_CHOICES
-        || !mayGoOn) {
+    if (members.size() >= assigned().size() || !mayGoOn) {
       return Stream.empty();
     }
     return learners.stream().map(it -> new Reconfiguration(null, it)).filter(this::respectsZones);

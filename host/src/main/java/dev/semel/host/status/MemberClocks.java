@@ -83,21 +83,6 @@ public final class MemberClocks {
         : beat.sentMillis - 1; // A clock has passed what came before its reading.
   }
 
-  /**
-   * What a peer's clock seems to have shown at a moment, by a heartbeat that has arrived since; or
-   * {@code UNKNOWN}. Its delay makes the peer look slow, so a clock here that is close makes up for
-   * that. This is a guess, for peers whose release puts no clock into its echoes.
-   */
-  long guessFor(int node, long atNanos) {
-    Beat beat = peers.get(node);
-    if (beat == null || beat.heardNanos - atNanos <= 0) {
-      return UNKNOWN;
-    }
-    long its = beat.sentMillis - TimeUnit.NANOSECONDS.toMillis(beat.heardNanos - atNanos);
-    long own = ownMillis() - TimeUnit.NANOSECONDS.toMillis(nanos() - atNanos);
-    return own - its <= TOLERANCE_MILLIS ? Math.max(own, its) : its;
-  }
-
   private long[] heard() {
     long nowNanos = nanos();
     LongStream others = peers.keySet().stream().mapToLong(node -> shownBy(node, nowNanos));

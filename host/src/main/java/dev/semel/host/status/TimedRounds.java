@@ -4,7 +4,6 @@ import static dev.semel.primary.port.AgreedTime.UNKNOWN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.Confirmations;
 import dev.semel.vsr.log.Member;
@@ -17,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,7 @@ public final class TimedRounds implements Confirmations {
   private final Member self;
   private final Members members;
   private final MemberClocks clocks;
-  private final ToIntFunction<Member> levelOf;
+  private final Predicate<Member> isUp;
   private final Runnable onWanted;
   private final Set<Runnable> waiters = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -88,7 +87,6 @@ public final class TimedRounds implements Confirmations {
   private volatile @Nullable Reading reading;
 
   /**
-   * @param levelOf the feature level that a member's release supports, or 0 if it is down
    * @param onWanted has {@link #review} called soon. It runs on any thread.
    */
   public TimedRounds(
@@ -96,13 +94,13 @@ public final class TimedRounds implements Confirmations {
       Member self,
       Members members,
       MemberClocks clocks,
-      ToIntFunction<Member> levelOf,
+      Predicate<Member> isUp,
       Runnable onWanted) {
     this.echoes = echoes;
     this.self = self;
     this.members = members;
     this.clocks = clocks;
-    this.levelOf = levelOf;
+    this.isUp = isUp;
     this.onWanted = onWanted;
     readings = new long[members.size()];
     newestNanos = clocks.nanos();
@@ -212,7 +210,7 @@ public final class TimedRounds implements Confirmations {
         Member backup = members.slots().get(slot);
         readings[slot] = readingOf(backup);
         gained |= readings[slot] != UNKNOWN;
-        awaitsMore |= readings[slot] == UNKNOWN && levelOf.applyAsInt(backup) > 0;
+        awaitsMore |= readings[slot] == UNKNOWN && isUp.test(backup);
       }
     }
     if (isOpen || gained) {
@@ -220,18 +218,8 @@ public final class TimedRounds implements Confirmations {
     }
   }
 
-  /**
-   * An earlier release neither sends a clock nor is sent one, so a heartbeat that came after the
-   * round began must do.
-   */
   private long readingOf(Member backup) {
-    if (!echoes.hasEchoed(backup, number)) {
-      return UNKNOWN;
-    }
-    int level = Math.min(levelOf.applyAsInt(backup), levelOf.applyAsInt(self));
-    return level > 0 && level < FeatureLevel.FEWER_CHOICES
-        ? clocks.guessFor(backup.node(), beganNanos)
-        : echoes.clockSince(backup, number);
+    return echoes.hasEchoed(backup, number) ? echoes.clockSince(backup, number) : UNKNOWN;
   }
 
   private void publish(boolean mayWait) {

@@ -3,7 +3,6 @@ package dev.semel.host.status;
 import static dev.semel.primary.port.AgreedTime.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -24,7 +23,6 @@ class TimedRoundsTest {
   private long trueMillis = 1_800_000_000_000L;
   private long nanos = Long.MAX_VALUE - 3_000_000_000L; // A monotonic clock may wrap.
   private Long[] errors = {0L, 0L, 0L, 0L, 0L};
-  private int backupsLevel = FeatureLevel.HIGHEST;
   private int wanted;
 
   private final Rounds primary = new Rounds();
@@ -35,7 +33,7 @@ class TimedRoundsTest {
           MEMBERS.slots().getFirst(),
           MEMBERS,
           clocks,
-          member -> errors[member.node() - 1] == null ? 0 : backupsLevel,
+          member -> errors[member.node() - 1] != null,
           () -> wanted++);
 
   @ParameterizedTest
@@ -250,29 +248,6 @@ class TimedRoundsTest {
   }
 
   @Test
-  void besideAnEarlierReleaseAnEchoCountsWithAHeartbeatThatCameAfterItsRoundBegan() {
-    backupsLevel = FeatureLevel.SPACED_RESTORES;
-    run(0L, DAY, -DAY, 0L, 0L);
-    assertOnTime();
-
-    run(0L, 0L, 0L, 0L, 0L);
-    standStill(DAY);
-    errors[3] = null;
-    errors[4] = null;
-    long openedNanos = nanos;
-    rounds.isConfirmedAfter(openedNanos, () -> {});
-    pass(1);
-    rounds.review();
-    flush();
-    echo(2, 3);
-    assertThat(rounds.isConfirmedAfter(openedNanos, () -> {})).isFalse();
-
-    step();
-    assertThat(rounds.isConfirmedAfter(openedNanos, () -> {})).isTrue();
-    assertThat(rounds.time().mayHavePassed(trueMillis - 2)).isTrue();
-  }
-
-  @Test
   void noHeartbeatStandsInForTheEchoOfAReleaseThatSendsClocks() {
     primary.losesClocks = true;
     run(0L, 0L, 0L, 0L, 0L);
@@ -381,9 +356,7 @@ class TimedRoundsTest {
 
     @Override
     public long clockSince(Member backup, long since) {
-      return hasEchoed(backup, since) && backupsLevel == FeatureLevel.HIGHEST
-          ? shown[backup.node()]
-          : 0;
+      return hasEchoed(backup, since) ? shown[backup.node()] : 0;
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.semel.outbox.effect;
 
 import dev.semel.calls.CallState;
 import dev.semel.calls.CallStep.Park;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -78,11 +77,8 @@ public final class ProgressLog {
   public String logUnknown(OpenEffect effect, String detail) {
     EffectProgress.Unknown coded =
         ((CallState.Unknown) effect.state().phase()).reason().stored(detail);
-    String words = Park.words(coded);
-    boolean isReadEverywhere =
-        log.featureLevel() >= FeatureLevel.FEWER_CHOICES || coded.equals(EffectProgress.CHOSEN_KEY);
-    amend(effect, isReadEverywhere ? coded : new EffectProgress.Unknown(words));
-    return words;
+    amend(effect, coded);
+    return Park.words(coded);
   }
 
   /** Logs an effect's answer. That takes a tenth of the bytes that its row would. */

@@ -12,7 +12,6 @@ import dev.semel.calls.CallStep.Action;
 import dev.semel.calls.CallStep.Park;
 import dev.semel.calls.CallStep.Wait;
 import dev.semel.format.DueKind;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.outbox.close.Acknowledgements;
@@ -234,9 +233,8 @@ public final class Scheduler {
     int status = effect.answer().status();
     boolean wasLast = table.remove(effect);
 
-    boolean keepsBodies = log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
     progress.amendWithinDecision(
-        effect, effect.row().withoutOnceName().refused(effect.answer(), keepsBodies));
+        effect, effect.row().withoutOnceName().refused(effect.answer(), true));
     effect.close();
     CallState state = fates.histories().resumed(effect.row(), null);
     OpenEffect kept =

@@ -9,7 +9,6 @@ import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallState;
 import dev.semel.calls.CallStep.Park;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
@@ -285,12 +284,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
       return Attempt.failed(
           response + " came after an attempt that may have acted", response.retryAfterMillis());
     }
-    String why = response + " came after a restart that may have lost an attempt";
-    if (log.featureLevel() < FeatureLevel.FEWER_CHOICES) { // The log cannot hold the refusal yet.
-      effect.tell(new CallEvent.Parked(Park.REFUSED_AFTER_RESTART));
-      return new Attempt(Sign.WELL, why, 0);
-    }
-    return Attempt.neutral(why);
+    return Attempt.neutral(response + " came after a restart that may have lost an attempt");
   }
 
   private Attempt onVerdict() {
@@ -337,10 +331,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private ServiceAnswer answer(boolean succeeded, Result.Response response) {
-    Map<String, String> headers =
-        log.featureLevel() < FeatureLevel.FEWER_CHOICES
-            ? Map.of()
-            : destination.replies().keptHeadersOf(response);
+    Map<String, String> headers = destination.replies().keptHeadersOf(response);
     return new ServiceAnswer(
             succeeded, response.status(), response.body(), response.truncated(), headers)
         .bounded();

@@ -50,11 +50,6 @@ public interface PrimaryPorts {
     return false;
   }
 
-  /** The lowest feature level among this node and the peers that it hears; 0 at its start. */
-  default int peersLevel() {
-    return Integer.MAX_VALUE;
-  }
-
   /** The number of the node that the primary is on. */
   int node();
 

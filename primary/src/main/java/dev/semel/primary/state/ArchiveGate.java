@@ -3,7 +3,6 @@ package dev.semel.primary.state;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.format.Attachment;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
@@ -62,11 +61,6 @@ public final class ArchiveGate {
     @Override
     public boolean isCommitted(long op) {
       return log.isCommitted(op);
-    }
-
-    @Override
-    public boolean keepsComparisons() {
-      return log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
     }
 
     @Override

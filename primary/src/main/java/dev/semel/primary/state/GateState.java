@@ -44,9 +44,6 @@ record GateState(
 
     boolean isCommitted(long op);
 
-    /** Whether the group's feature level can log {@link Comparisons}. */
-    boolean keepsComparisons();
-
     boolean hasRoom();
 
     boolean hasRoomForFreeing();
@@ -149,7 +146,6 @@ record GateState(
     if (owesEntry && log.hasRoomForFreeing()) {
       next = write(attachment);
     } else if (!attachment.comparisons().isKept()
-        && log.keepsComparisons()
         && (progress.use() != Use.NONE || attachment.holdsEffects())
         && log.hasRoomForFreeing()) {
       next = write(attachment.with(Comparisons.beginningAt(log.nextOp())));

@@ -29,8 +29,7 @@ class GateStateTest {
   private static final long ARCHIVE = 7;
   private static final long ORIGIN = 70;
 
-  private record Log(
-      long viewStartOp, long lastOp, long commit, boolean keepsComparisons, boolean hasRoom)
+  private record Log(long viewStartOp, long lastOp, long commit, boolean hasRoom)
       implements GateState.Facts {
     @Override
     public long cluster() {
@@ -58,7 +57,7 @@ class GateStateTest {
     }
 
     Log with(long last, long committed, boolean room) {
-      return new Log(viewStartOp, last, committed, keepsComparisons, room);
+      return new Log(viewStartOp, last, committed, room);
     }
   }
 
@@ -73,13 +72,11 @@ class GateStateTest {
   void nothingLeavesUnarchivedInAnyOrderOfEvents() {
     Attachment guessed =
         Attachment.NONE.changed(Mode.FORKED, 1, ARCHIVE, 1).with(new Sighting(0, false, true, 0));
-    for (boolean isLevel12 : List.of(false, true)) {
-      Log log = new Log(2, 2, 2, isLevel12, true);
-      add(GateState.atViewStart(Attachment.NONE, true, log), Attachment.NONE, log);
-      for (Attachment first :
-          List.of(Attachment.NONE, Attachment.ofRestore(1, ARCHIVE, ORIGIN), guessed)) {
-        add(GateState.atViewStart(first, false, log), first, log);
-      }
+    Log log = new Log(2, 2, 2, true);
+    add(GateState.atViewStart(Attachment.NONE, true, log), Attachment.NONE, log);
+    for (Attachment first :
+        List.of(Attachment.NONE, Attachment.ofRestore(1, ARCHIVE, ORIGIN), guessed)) {
+      add(GateState.atViewStart(first, false, log), first, log);
     }
     while (!unexplored.isEmpty()) {
       explore(unexplored.remove());
@@ -126,7 +123,7 @@ class GateStateTest {
     add(gate, node.stored, now.with(now.lastOp, now.lastOp, true));
     add(gate, node.stored, now.with(now.lastOp + 1, now.lastOp + 1, true));
     long start = now.lastOp + 1;
-    Log nextView = new Log(start, start, start, now.keepsComparisons, true);
+    Log nextView = new Log(start, start, start, true);
     add(GateState.atViewStart(node.stored, false, nextView), node.stored, nextView);
   }
 
@@ -221,7 +218,6 @@ class GateStateTest {
         attachment.comparisons().standings().stream().map(it -> it.state()).toList(),
         attachment.comparisons().isKept(),
         gate.owesEntry(),
-        log.keepsComparisons,
         ops);
   }
 }

@@ -45,7 +45,7 @@ class PausedPrimaryScriptsTest {
   private final List<Long> writtenNanos = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
   void aWokenMachineDoesNotSendACallThatItsSuccessorHasMade(int level) {
     start(level);
     semel.services.whenKeyedCallWaits(_ -> primary.standStill(20_000));
@@ -77,7 +77,7 @@ class PausedPrimaryScriptsTest {
 
   /** The two that are left cannot change the view, so they confirm it when the primary wakes. */
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
   void norOneWhoseKeyHasLapsedThoughItsViewHasLasted(int level) {
     start(level);
     trouble(CallFault.LOST_REPLY);
@@ -93,7 +93,7 @@ class PausedPrimaryScriptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
   void norOneThatIsPastItsDeadline(int level) {
     start(level);
     standStillAtTheNextCallAsTwoBackupsDie();
@@ -107,7 +107,7 @@ class PausedPrimaryScriptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
   void norThatOneIfEchoesReachItBeforeAnyHeartbeat(int level) {
     start(level);
     semel.services.whenKeyedCallWaits(
@@ -155,7 +155,7 @@ class PausedPrimaryScriptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
   void aSleepingGroupTellsTheTimeAtOnce(int level) {
     start(level);
     semel.run(50 * SECOND);

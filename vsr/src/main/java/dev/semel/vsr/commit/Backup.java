@@ -153,8 +153,7 @@ public final class Backup implements Role {
   public void proceed() {
     long op = Math.min(matchedOp, state.log.durableOp());
     if (state.isViewDurable() && (op > acknowledgedOp || isEchoDue(op))) {
-      long wallMillis =
-          round > echoedRound ? state.host.wallMillisFor(state.primary()) : PrepareOk.NO_CLOCK;
+      long wallMillis = round > echoedRound ? state.host.wallMillis() : PrepareOk.NO_CLOCK;
       acknowledgedOp = op;
       echoedRound = round;
       state.host.send(state.primary(), new PrepareOk(state.view(), op, round, wallMillis));

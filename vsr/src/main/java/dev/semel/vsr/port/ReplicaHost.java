@@ -24,8 +24,8 @@ public interface ReplicaHost {
     return nowNanos();
   }
 
-  /** The wall clock for an echo to this primary, or 0 if its release cannot read one there. */
-  default long wallMillisFor(Member primary) {
+  /** The wall clock for an echo, or 0 if the host has none. */
+  default long wallMillis() {
     return Message.PrepareOk.NO_CLOCK;
   }
 

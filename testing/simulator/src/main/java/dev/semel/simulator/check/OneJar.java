@@ -2,7 +2,6 @@ package dev.semel.simulator.check;
 
 import dev.semel.client.Keys;
 import dev.semel.format.Deployment;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.JarSettings;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.simulator.history.Checker;
@@ -111,9 +110,6 @@ public final class OneJar implements Checker {
       }
     } else if (logged.all().stream().anyMatch(it -> it.value().startsWith(STRAY))) {
       throw new Violation("no group logs a setting that only one node's file has", now.toString());
-    } else if (GroupMetadata.read(logs.of(group).getLast().image()).featureLevel()
-        < FeatureLevel.FEWER_CHOICES) {
-      throw new Violation("only a group of level 12 logs settings", now.toString());
     } else if (before.number() == now.number() && !before.hasSettings()) {
       world.reached(Rare.LISTED_SETTINGS_LOGGED);
     }

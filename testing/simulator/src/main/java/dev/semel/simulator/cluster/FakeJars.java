@@ -100,10 +100,11 @@ final class FakeJars implements JarStore {
 
   /**
    * Begins with what the disk remembers, or else with the cluster file's jar, which now and then is
-   * another than the other nodes'. An earlier release has logged its first jar without settings.
+   * another than the other nodes'. A cluster that is yet to be upgraded has its first jar from a
+   * release that logged no settings.
    */
   void start() {
-    if (machine.featureLevel() < FeatureLevel.FEWER_CHOICES && !has(KEPT)) {
+    if (machine.featureLevel() < FeatureLevel.HIGHEST && !has(KEPT)) {
       keep(Deployment.NONE.next(List.of(stored(FIRST)), null));
     }
     if (has(KEPT) && prng.chance(0.7)) {

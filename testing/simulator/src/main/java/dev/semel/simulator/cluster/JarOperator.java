@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.client.routing.ClientLoop;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
-import dev.semel.format.FeatureLevel;
 import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.deploy.DeploymentCalls;
 import dev.semel.server.map.NodeEntry;
@@ -89,7 +88,6 @@ public final class JarOperator {
     return cluster.machines().stream()
             .flatMap(machine -> Cluster.statusOf(machine).stream())
             .flatMap(group -> Stream.ofNullable(group.report()))
-            .filter(report -> report.featureLevel() >= FeatureLevel.FEWER_CHOICES)
             .map(report -> report.group())
             .distinct()
             .count()
