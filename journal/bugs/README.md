@@ -848,9 +848,11 @@
 
 | Page | Status |
 |---|---|
+| [CI ran for ninety minutes, and named no job](testing/ci-hung-for-ninety-minutes.md) | open |
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
 | [A cold node's first command failed tests on a slow host](testing/cold-command-fails-the-harness.md) | fixed |
 | [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
+| [A parallel build left empty jars in Maven's repository](testing/maven-leaves-an-empty-jar.md) | fixed |
 | [A repeat that was only asked for excused a cancelled call](testing/a-refused-repeat-excuses-a-cancelled-call.md) | fixed |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
 | [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |

@@ -36,6 +36,7 @@
 | [Healing without an operator](cluster/healing.md) | in force |
 | [Kubernetes](cluster/kubernetes.md) | in force |
 | [Named tokens, and one audit line where a request arrives](cluster/rights-and-audit.md) | in force |
+| [No cluster is shared with level 11](cluster/no-cluster-with-level-11.md) | in force |
 | [One command checks a cluster before its upgrade](cluster/check-before-an-upgrade.md) | in force |
 | [One probe, and no estimate of capacity](cluster/one-probe.md) | in force |
 | [Operators' commands name what they expect](cluster/operators-commands.md) | in force |

@@ -62,3 +62,14 @@ The audits were clean. The headline on a calm machine was not run for this page.
 - **A full node with three or four groups may get no relief.** Each then counts for 25 to 33 points, so a peer must be under about half busy. In the simulator, one refused for four minutes beside peers at 55%.
 - **It gives up a group too many** if its queue takes over 3 s to drain.
 - **A node that leaves for a slow disk favours the peer that leads least,** which may be the slowest. In the first run, a starved node got 10 of 15 groups that way.
+
+## Timed against level 12
+
+The headline for 60 s, not preloaded, in turn with `c083cef6f` on one busy 32-core host. This build had the key maps' filter too, and a pace of 7 ms. Every audit was clean.
+
+| Build | Cores' seconds withheld | p99 wait, ms | Refused 0.01% or more | µs an order |
+|---|---|---|---|---|
+| `c083cef6f` | 308; 143; 122 | 2,035; 99; 1,057 | Yes; no; yes | 223; 178; 191 |
+| With this change | 200; 17; 376 | 777; 170; 1,346 | Yes; no; yes | 200; 173; 201 |
+
+The host decides these figures, so they show neither a gain nor a loss. The calmest run, with 17 s withheld, still had a p99 of 170 ms.

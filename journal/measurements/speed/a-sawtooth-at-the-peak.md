@@ -1,6 +1,6 @@
 # A sawtooth at the peak
 
-Status: latest.
+Status: latest. The pace of 5 ms is not in force: it was not excluded as the cause of refusals on a slow disk, so the pace is 7 ms.
 
 ## The question
 

@@ -34,8 +34,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ApplierTest {
   private final Random random = new Random(1);
@@ -181,17 +179,15 @@ class ApplierTest {
         .satisfies(row -> assertThat(new EffectPage(row).sequences()).containsExactly(22));
   }
 
-  @ParameterizedTest
-  @CsvSource({"12, true", "11, false"})
-  void theStoreIsToldWhichBlocksTheRecentEffectsRepeat(int level, boolean isTold) {
+  @Test
+  void theStoreIsToldWhichBlocksTheRecentEffectsRepeat() {
     TestGroup group = new TestGroup(1);
-    group.featureLevel = level;
     leaveThreeChargesOpen(group.newView(), "a");
     GroupChanges changes = Engine.apply(group.rows, group.log).changes();
     group.checkpoint();
     byte[] value = group.rows.get(RowKey.ofRecentEffects()).value();
 
-    assertThat(!changes.repeated().isEmpty()).isEqualTo(isTold);
+    assertThat(changes.repeated()).isNotEmpty();
     for (GroupChanges.Repeat repeat : changes.repeated()) {
       Block block = repeat.block();
       assertThat(changes.blocks()).anyMatch(repeat::isOf);
