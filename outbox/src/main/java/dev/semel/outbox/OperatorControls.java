@@ -24,7 +24,6 @@ import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
-import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupRequest;
@@ -52,7 +51,6 @@ public final class OperatorControls {
     record Made(EffectReport before, EffectReport after) implements Ruling {}
   }
 
-  private final PrimaryPorts ports;
   private final RestoreDoubts doubts;
   private final DestinationState destinationState;
   private final LostHistories histories;
@@ -69,7 +67,6 @@ public final class OperatorControls {
   private final Sequences sequences;
 
   OperatorControls(ViewParts view, QueueWiring parts, QueueStatus status, EffectReports reports) {
-    this.ports = view.ports();
     this.doubts = view.doubts();
     this.destinationState = parts.destinationState;
     this.histories = parts.histories;
