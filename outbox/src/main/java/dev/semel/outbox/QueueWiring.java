@@ -191,14 +191,7 @@ final class QueueWiring {
         fence != null
             ? fence
             : new ThirdPartyProtocol(
-                primaryLog,
-                ports,
-                clock,
-                destinationState,
-                unanswered,
-                formerPrimaries,
-                log,
-                fates);
+                primaryLog, ports, clock, destinationState, unanswered, formerPrimaries, fates);
     dispatcher =
         new Dispatcher(
             ports,

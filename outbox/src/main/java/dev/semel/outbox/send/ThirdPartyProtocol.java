@@ -26,7 +26,6 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
-import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Map;
@@ -60,7 +59,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private final GroupClock clock;
   private final Confirmations confirmations;
-  private final DecisionLog log;
   private final CallFates fates;
   private final LongSupplier signingTime;
   private final DestinationState destinationState;
@@ -84,7 +82,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
       DestinationState destinationState,
       UnansweredCalls unanswered,
       FormerPrimaries formerPrimaries,
-      DecisionLog log,
       CallFates fates) {
     this.unanswered = unanswered;
     this.ports = ports;
@@ -92,7 +89,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
     this.clock = clock;
     this.confirmations = ports.confirmations();
-    this.log = log;
     this.fates = fates;
     this.signingTime = () -> ports.agreedTime().nearest(ports.wallMillis());
     this.destinationState = destinationState;
