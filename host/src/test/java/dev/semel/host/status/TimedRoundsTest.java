@@ -331,7 +331,7 @@ class TimedRoundsTest {
     nanos += millis * 1_000_000;
   }
 
-  private final class Rounds implements Echoes {
+  private static final class Rounds implements Echoes {
     final long[] echoed = new long[6];
     final long[] shown = new long[6];
     long round;
