@@ -101,7 +101,7 @@ public final class OneJar implements Checker {
                     : label.equals(label(jar, logged.all().getFirst().value())));
   }
 
-  private void checkSettings(int group, Deployment now, Deployment before) {
+  private void checkSettings(Deployment now, Deployment before) {
     JarSettings logged = now.settings();
     Deployment made = accepted.getOrDefault(now.number(), Deployment.NONE);
     if (logged == null) {
@@ -118,7 +118,7 @@ public final class OneJar implements Checker {
   private void checkOrder(int group) {
     Deployment now = deploymentAt(logs.of(group).getLast());
     Deployment before = Objects.requireNonNullElse(named.put(group, now), Deployment.NONE);
-    checkSettings(group, now, before);
+    checkSettings(now, before);
     if (now.number() < before.number()) {
       throw new Violation(
           "a group never returns to an earlier deployment", now + " follows " + before);
