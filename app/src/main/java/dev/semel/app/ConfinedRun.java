@@ -24,9 +24,16 @@ public abstract class ConfinedRun {
   private static final AtomicIntegerFieldUpdater<ConfinedRun> PLACE =
       AtomicIntegerFieldUpdater.newUpdater(ConfinedRun.class, "place");
 
+  /**
+   * Each name, value and effect takes up to 32 bytes of framing in the log, which is not counted. A
+   * run with more of them than this has only the usual limit, so that it still fits an entry.
+   */
+  private static final int MOST_ITEMS_OF_ACCEPTED_WORK = 32 << 10;
+
   private volatile int place;
 
   private long decidedBytes;
+  private int items;
   private int mostBytes = HandlerLimits.DECISION_BYTES;
   private boolean ended;
   private volatile boolean stopped;
@@ -116,6 +123,9 @@ public abstract class ConfinedRun {
 
   final void spend(long bytes) {
     decidedBytes += bytes;
+    if (++items > MOST_ITEMS_OF_ACCEPTED_WORK) {
+      mostBytes = HandlerLimits.DECISION_BYTES;
+    }
     checkWithinLimit(decidedBytes);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
 import dev.semel.app.HandlerLimits;
+import dev.semel.format.AppKey;
 import dev.semel.primary.request.GroupReply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,26 @@ class BookkeepingTest extends QueueFixture {
     pass(10);
 
     assertThat(actions().stream().filter(it -> it.length() == undoBytes).count()).isEqualTo(32);
+  }
+
+  /** Their framing is not counted, and so many could take an entry past its limit. */
+  @Test
+  void aLibrarysOutcomeRunMayNotFillItsLargerLimitWithTinyRecords() {
+    int each = AppKey.of("shop", "ann").prefix().length + 3;
+    onEvent =
+        (tx, _) -> {
+          for (int i = 0; i < (4 * HandlerLimits.DECISION_BYTES - 1000) / each; i++) {
+            String name = "" + (char) (i & 127) + (char) (i >> 7 & 127) + (char) (i >> 14);
+            tx.put(name, new byte[0], Duration.ofDays(1L << 30));
+          }
+        };
+    group.newView();
+
+    app.run(tx -> events.emit(tx, call("event")));
+    pass(1);
+
+    assertThat(group.warnings).anyMatch(it -> it.contains("~sequence/events"));
+    assertThat(group.log).allMatch(entry -> entry.body().length < 1000);
   }
 
   @Test
