@@ -101,8 +101,11 @@ class SharedSettlementTest extends QueueFixture {
     group.newView();
     app.run(tx -> events.emit(tx, call("first")));
 
-    assertThat(isSettled(waiting("ann", tx -> events.emit(tx, call("second"))))).isTrue();
-    assertThat(actions()).containsExactly("first", "second");
+    GroupRequest.Command command = waiting("ann", tx -> events.emit(tx, call("second")));
+    CompletableFuture<List<String>> doneByThen = group.submit(command).thenApply(_ -> actions());
+    group.run(Duration.ofMillis(1_500));
+
+    assertThat(doneByThen).isCompletedWithValue(List.of("first", "second"));
   }
 
   @Test

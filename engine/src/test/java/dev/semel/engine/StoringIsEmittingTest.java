@@ -198,6 +198,34 @@ class StoringIsEmittingTest extends QueueFixture {
     assertThat(found.values()).containsExactly(true);
   }
 
+  @Test
+  void aQueueThatNeverEmptiesKeepsOnlyItsOwnKeysRecordsAndOnlyUntilItDoes() {
+    group.services.get("pay").delayMillis = _ -> 1_500;
+    group.newView();
+    for (int second = 0; second < 200; second++) {
+      String name = "paper" + second;
+      app.run(
+          tx -> {
+            writePaper(tx, name);
+            events.emit(tx, call(name));
+          });
+      group.ask(
+          app.command(
+              "bob",
+              tx -> {
+                writePaper(tx, name);
+                return 0;
+              }));
+      pass(1);
+    }
+    assertThat(papersOf("ann")).isEqualTo(200);
+    assertThat(papersOf("bob")).isLessThan(30);
+
+    pass(160);
+
+    assertThat(papersOf("ann")).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCommandThatRunsAgainAfterItsRetentionActsAgain(boolean isBusy) {
@@ -290,6 +318,11 @@ class StoringIsEmittingTest extends QueueFixture {
       assertThat(app.run(tx -> tx.emit(effect))).isInstanceOf(GroupReply.Failure.class);
       assertThat(app.run(tx -> tx.check(effect))).isInstanceOf(GroupReply.Failure.class);
     }
+  }
+
+  private int papersOf(String key) {
+    return Integer.parseInt(
+        TestGroup.body(group.ask(app.query(key, (it, _) -> it.names("paper", null, 1000).size()))));
   }
 
   private static String trace(char digit) {

@@ -43,6 +43,21 @@ class WorkerAnswerTest {
         .isNull();
   }
 
+  @Test
+  void anEmojiCountsAsFourBytesOfAReplyOrOfALargeInput() {
+    String text = "\"" + "\uD83D\uDE00".repeat(25_000) + "\"";
+    String line =
+        """
+        {"read": [], "reply": %s, "transact": {"effects": [{"send": {"app": "a", "key": "k", "command": "c", "input": %s}}]}}"""
+            .formatted(text, text);
+
+    WorkerAnswer answer = WorkerAnswer.parse(line.getBytes(UTF_8));
+
+    assertThat(answer.result().length).isEqualTo(100_002);
+    assertThat(((byte[]) answer.transact().effects().getFirst().effect().body()).length)
+        .isEqualTo(100_002);
+  }
+
   private static WorkerAnswer calling(String field) {
     String line =
         "{'read': [], 'asked': ['refund'], 'transact': {'effects': [{'call': {'destination': 'bank', "
