@@ -22,7 +22,9 @@
 | [A changed schedule applied to times that had passed](applications/changed-schedule-applies-to-the-past.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
+| [A command that only queued shared its keys with an earlier run](applications/queued-command-shares-its-key.md) | fixed |
 | [A command that read many records halted its primary](applications/command-holds-all-that-it-reads.md) | fixed |
+| [A command was called settled while its call still waited](applications/settled-before-a-queued-call.md) | fixed |
 | [A command with a random record name never committed](applications/fresh-record-name-never-commits.md) | fixed |
 | [A distant worker got one run in each request](applications/distant-worker-gets-one-run-a-request.md) | fixed |
 | [A file with no settings reset them all](applications/empty-file-resets-every-setting.md) | fixed |
@@ -32,10 +34,12 @@
 | [A handler that hung inside `synchronized (tx)` froze its node](applications/handler-that-locks-tx-freezes-nodes.md) | fixed |
 | [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
 | [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
+| [A history held a deletion back on a full disk](applications/history-refuses-deletions-on-a-full-disk.md) | fixed |
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
 | [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A jar's error showed a secret in the status and the log](applications/jars-error-quotes-a-secret.md) | fixed |
+| [A join of steps with large undos never ended](applications/saga-join-with-large-undos-never-ends.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A list kept a key whose state had expired](applications/list-keeps-an-expired-state.md) | fixed |
 | [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
@@ -50,12 +54,15 @@
 | [A paused machine repeated a keyed call after two backups had just died](applications/fresh-absence-pays-twice.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
+| [A purge broke a sequence's order, or sent the call that it should erase](applications/purge-upsets-a-sequence.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
 | [A purge lost a charge's outcome without a trace](applications/purge-loses-a-charges-outcome.md) | fixed |
 | [A purge lost a message's refusal without a trace](applications/purge-loses-a-messages-refusal.md) | fixed |
 | [A purged key stalled early in an outage of the archive](applications/purged-key-stalls-while-the-archive-is-away.md) | fixed |
 | [A purged key's timer raised a false alarm](applications/purge-with-a-timer-raises-a-false-alarm.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
+| [A queued call was in another run's line of history](applications/queued-call-is-in-another-runs-line.md) | fixed |
+| [A queued effect's handler did not find its records](applications/queued-effect-loses-its-records.md) | fixed |
 | [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
 | [A refusal that its handler had heard was kept for an operator](applications/handled-refusal-is-kept-after-its-purge.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
@@ -67,6 +74,7 @@
 | [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
+| [A sequence lost its 33rd transfer](applications/queued-message-inherits-hops.md) | fixed |
 | [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
@@ -85,11 +93,13 @@
 | [After a purge, a repeated event was called taken](applications/repeated-event-is-called-taken.md) | fixed |
 | [An application got a secret's reference as text](applications/application-gets-a-secrets-reference-as-text.md) | fixed |
 | [An application's `System.exit` passed for a planned stop](applications/applications-exit-passes-for-a-stop.md) | fixed |
+| [An emoji stopped a worker's sequence for good](applications/queued-emoji-stops-a-sequence.md) | fixed |
 | [An endless deadline hung the TypeScript client](applications/typescript-endless-deadline-hangs.md) | fixed |
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
 | [An export cut records from a file with CRLF](applications/export-cuts-records-from-a-file-with-crlf.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
+| [An undo's input lost its time zone](applications/undo-message-arrives-changed.md) | fixed |
 | [An upgrade put a literal secret into the log and the archive](applications/upgrade-logs-a-literal-secret.md) | fixed |
 | [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
 | [An upgrade takes a misspelt setting for a leftover](applications/upgrade-takes-a-misspelt-setting.md) | fixed |
@@ -98,6 +108,7 @@
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
+| [Many spent undos stopped a saga](applications/many-spent-undos-stop-a-saga.md) | fixed |
 | [One clock that jumps ahead hides the time for a second](applications/jumping-clock-hides-the-time.md) | fixed |
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
@@ -114,6 +125,7 @@
 | [The built-in outbox could not delete on a full disk](applications/outbox-cannot-delete-on-a-full-disk.md) | fixed |
 | [The feed dated a record's expiry by one wrong clock](applications/feed-dates-expiry-by-one-wrong-clock.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
+| [The libraries' records used up a chain's kept names](applications/libraries-use-up-kept-names.md) | fixed |
 | [The manual's ID for Adyen dropped failed captures](applications/manuals-adyen-id-drops-failed-captures.md) | fixed |
 | [The manual's route for Stripe took no dispute](applications/manuals-stripe-route-takes-no-dispute.md) | fixed |
 | [The marketplace took negative prices](applications/marketplace-takes-negative-prices.md) | fixed |

@@ -20,6 +20,7 @@
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
 | [Sequences, sagas, signals and schedules as libraries](applications/libraries-for-flows.md) | in force |
 | [Settings are part of a deployment](applications/settings-in-the-deployment.md) | in force |
+| [Storing an effect is emitting it](applications/storing-is-emitting.md) | in force |
 | [Webhooks](applications/webhooks.md) | in force |
 | [Every handler on the loop](applications/handlers-on-the-loop.md) | partly replaced |
 | [Guarding handlers by public means](applications/guard-by-public-means.md) | partly replaced |
