@@ -4,10 +4,12 @@ import dev.semel.app.Handlers;
 import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.terminal.Output;
 import dev.semel.cli.upgrade.ClusterChecks;
+import dev.semel.cli.upgrade.FailedStages;
 import dev.semel.cli.upgrade.JarChecks;
 import dev.semel.cli.upgrade.UpgradeReport;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.format.FeatureLevel;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.apps.outbox.ChainedCall;
@@ -21,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +52,7 @@ final class CheckUpgradeCommand implements Callable<Integer> {
   private boolean isReviewed;
 
   private final UpgradeReport report = new UpgradeReport();
+  private final Set<String> mayHaveWorkflows = new TreeSet<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -80,9 +85,16 @@ final class CheckUpgradeCommand implements Callable<Integer> {
     }
     if (status == null || status.deployment().number() == 0) {
       // Until the first deployment is logged, nodes run what their files name.
-      new JarChecks(file, null, report).run(given == null ? file.applications() : given);
+      mayHaveWorkflows.addAll(
+          new JarChecks(file, null, report).run(given == null ? file.applications() : given));
     } else {
       checkDeployment(file, status.deployment().jars());
+    }
+    if (status != null
+        && status.answers().values().stream()
+            .anyMatch(it -> it.condition().featureLevel() >= FeatureLevel.FEWER_CHOICES)) {
+      file.remotes().forEach(it -> mayHaveWorkflows.add(it.name()));
+      FailedStages.check(file, mayHaveWorkflows, report, output::progress);
     }
     report.review().addAll(DestinationFindings.of(file.destinations()));
     noteWhatIsBeyondReach(file);
@@ -110,8 +122,9 @@ final class CheckUpgradeCommand implements Callable<Integer> {
     Path folder = Files.createTempDirectory("semel-jars");
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
       Deployer deployer = new Deployer(admin, output::progress);
-      new JarChecks(file, deployer.current().settings(), report)
-          .run(given == null ? download(running, deployer, folder) : given);
+      mayHaveWorkflows.addAll(
+          new JarChecks(file, deployer.current().settings(), report)
+              .run(given == null ? download(running, deployer, folder) : given));
     } catch (IOException e) {
       report.unchecked().add("the jars and their settings: " + e.getMessage());
     } finally {

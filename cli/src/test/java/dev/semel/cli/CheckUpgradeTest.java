@@ -2,6 +2,7 @@ package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -11,7 +12,11 @@ import dev.semel.api.Application;
 import dev.semel.api.Effect;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
+import dev.semel.api.State;
+import dev.semel.api.Workflow;
 import dev.semel.cli.upgrade.UpgradeReport;
+import dev.semel.client.Call;
+import dev.semel.client.SemelClient;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
@@ -29,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,6 +117,26 @@ class CheckUpgradeTest {
     public void register(Registry registry, Settings settings) {
       long fee = Long.parseLong(settings.text("fee", ""));
       registry.query("fee", (_, _) -> fee);
+    }
+  }
+
+  /** Its one stage fails for a key whose seller is not yet known. */
+  public static final class Staged implements Application {
+    private static final State ORDER = new State("order", "new");
+
+    @Override
+    public String name() {
+      return "staged";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      var order = Workflow.declare(registry, ORDER, String.class, Set.of(), "paid", "stuck");
+      order.each("paying", List::of, (_, to) -> Effect.send("staged", to, "pay", 1), "unpaid");
+      registry.command("place", String.class, order::start);
+      registry.command("retry", String.class, (tx, _) -> order.retry(tx));
+      registry.command("know", String.class, ORDER::enter);
+      registry.command("pay", Long.class, (tx, _) -> ORDER.expect(tx, "known"));
     }
   }
 
@@ -327,6 +353,36 @@ class CheckUpgradeTest {
 
       Run.of("check-upgrade", "-c=" + config).succeeded();
       Run.of("check-upgrade", "-c=" + config, jar.toString()).succeeded();
+    }
+  }
+
+  @Test
+  void itNamesTheKeysWhoseWorkflowHasAFailedStage() throws Exception {
+    var _ = Jars.of(folder, Staged.class);
+    try (LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
+      cluster.configure("groups = 2\nloops = 1\napplications = ['Staged.jar']", 1).startAll();
+      cluster.await(it -> it.healthy() && it.runsJars());
+      config = cluster.config();
+      try (SemelClient client =
+          SemelClient.builder(cluster.urls()).deadline(LocalCluster.PATIENCE).build()) {
+        for (String step :
+            List.of("a place ann", "b place bob", "c place bob", "ann know known", "a retry -")) {
+          String[] words = step.split(" ", -1);
+          Call call =
+              Call.command("staged", words[0], words[1], words[1], StatusJson.write(words[2]));
+          await()
+              .atMost(LocalCluster.PATIENCE)
+              .until(
+                  () ->
+                      client.send(call.awaitSettled(Duration.ofSeconds(5))).join().status() == 200);
+        }
+      }
+
+      assertThat(check().review())
+          .singleElement()
+          .asString()
+          .contains("in staged, the order's stage paying has failed on 2 keys")
+          .endsWith("[b, c]");
     }
   }
 

@@ -49,8 +49,8 @@ public final class JarChecks {
     this.report = report;
   }
 
-  /** Checks all the jars that are to run together. */
-  public void run(List<Path> jars) throws InterruptedException {
+  /** Checks all the jars that are to run together. Returns the applications that have workflows. */
+  public List<String> run(List<Path> jars) throws InterruptedException {
     boolean allRegistered = true;
     try (Applications loader = new Applications(_ -> {})) {
       for (Path jar : jars) {
@@ -69,6 +69,10 @@ public final class JarChecks {
       report.unchecked().add("the settings, since only a registered application names its own");
     }
     report.beyondReach().addAll(classes.limits());
+    return apps.entrySet().stream()
+        .filter(it -> FailedStages.canOccurIn(it.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns whether all its applications have registered. */
