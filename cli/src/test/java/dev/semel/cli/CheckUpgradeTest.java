@@ -199,6 +199,7 @@ class CheckUpgradeTest {
 
     assertOneEach(
         report.mend(),
+        "node 1 runs a build below feature level 12",
         "-0-1-2 to cards has the chosen key refund-ada-1",
         "shop.jar: the class com.acme.shop.Shop uses Effect.withIdempotencyKey",
         "order of shop: com.acme.shop.Shop$Order.bean has the type com.acme.shop.Shop$Bean. Use a",
@@ -222,14 +223,11 @@ class CheckUpgradeTest {
 
   @Test
   void itNamesForkedGroupsAndNodesThatMustAllStop() {
-    answers.compute(
-        "/v1/status",
-        (_, it) ->
-            it.replace("ATTACHED", "FORKED").replace("\"featureLevel\":11", "\"featureLevel\":10"));
+    answers.compute("/v1/status", (_, it) -> it.replace("ATTACHED", "FORKED"));
 
     assertThat(check().mend())
         .anyMatch(it -> it.startsWith("node 1 leads 1 forked groups"))
-        .anyMatch(it -> it.contains("below feature level 11") && it.contains("stop all nodes"));
+        .anyMatch(it -> it.contains("below feature level 12") && it.contains("stop all nodes"));
   }
 
   @Test
