@@ -94,11 +94,16 @@ class OriginTest {
         exchange -> {
           try (exchange) {
             exchange.getResponseHeaders().add("Last-Modified", "Fri, 08 Jan 2027 14:30:00 GMT");
+            exchange.getResponseHeaders().add("x-amz-request-id", "1");
             boolean isListing = exchange.getRequestMethod().equals("GET");
             boolean exists = exchange.getRequestURI().getPath().endsWith("/semel-archive");
             exchange.sendResponseHeaders(isListing || exists ? 200 : 404, isListing ? 0 : -1);
             if (isListing) {
-              exchange.getResponseBody().write("<ListBucketResult/>".getBytes(UTF_8));
+              exchange
+                  .getResponseBody()
+                  .write(
+                      "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+                          .getBytes(UTF_8));
             }
           }
         });

@@ -22,9 +22,11 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,81 @@ class OverlappingPruningTest {
       }
       assertRestoresFrom(Math.max(cutOff, rivalsCutOff));
     }
+  }
+
+  @Test
+  void aFullStoreIsPruned() throws IOException {
+    fillArchive();
+    for (int spare = 0; spare < 4; spare++) {
+      historyIn(store).publish(TWO_GROUPS, LAST_OP);
+    }
+    int room = store.objects().size();
+    ArchivedHistory full =
+        historyBehind(
+            (method, _) -> {
+              if (method.equals("putIfAbsent") && store.objects().size() >= room) {
+                throw new IOException("No space left on device");
+              }
+            });
+
+    assertThatThrownBy(() -> full.publish(TWO_GROUPS, LAST_OP)).hasMessageContaining("No space");
+    Retention.prune(full, TWO_GROUPS, LAST_OP, 20);
+
+    assertThat(store.objects()).hasSizeLessThan(room - 10);
+    assertRestoresFrom(20);
+  }
+
+  @Test
+  void aCheckpointThatComesAfterTheStreamsWereReadShowsNoGap() throws IOException {
+    fillArchive();
+    AtomicBoolean hasReadAStream = new AtomicBoolean();
+    ArchivedHistory live =
+        historyBehind(
+            (_, name) -> {
+              if (name.contains("/streams/")) {
+                hasReadAStream.set(true);
+              } else if (name.contains("/groups/0/") && hasReadAStream.get()) {
+                historyIn(store).checkpoints(0).upload(new OneChunk(LAST_OP + 5), LAST_OP + 5, 1);
+              }
+            });
+    Verification overtaken = new Verification(live, _ -> {});
+    overtaken.run(false);
+    assertThat(overtaken.gaps()).isEmpty();
+
+    Verification atRest = new Verification(historyIn(store), _ -> {});
+    atRest.run(false);
+    assertThat(atRest.gaps()).as("the entries before it have never come").hasSize(1);
+  }
+
+  @Test
+  void theUploadAfterADamagedCheckpointTakesItsNumberThoughAllBeforeItHaveExpired()
+      throws IOException {
+    fillArchive();
+    ArchivedHistory history = historyIn(store);
+    Retention.prune(history, TWO_GROUPS, LAST_OP, LAST_OP);
+    long last = history.checkpoints(0).series().last();
+    store.objects().put(history.checkpoints(0).series().nameOf(last), new byte[3]);
+
+    history.takeBackCheckpoint(0, last, history.manifests().latest());
+    history.checkpoints(0).upload(new OneChunk(LAST_OP + 1), LAST_OP + 1, 1);
+
+    assertThat(new HistoryReader(history).end(0).op()).isEqualTo(LAST_OP + 1);
+  }
+
+  private interface Gate {
+    void pass(String method, String name) throws IOException;
+  }
+
+  private ArchivedHistory historyBehind(Gate gate) {
+    return historyIn(
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  gate.pass(method.getName(), arguments == null ? "" : (String) arguments[0]);
+                  return method.invoke(store, arguments);
+                }));
   }
 
   /** The first is read before the manifest is stored, and the second after. */

@@ -65,7 +65,7 @@ final class ArchiveSetup {
       }
       ArchivedHistory history = archive.archive().history(map.cluster());
       archive.describer().storeNewJars(next, history);
-      history.publish(
+      history.redescribe(
           archive.describer().describe(history, map.groups()), System.currentTimeMillis());
     } catch (IOException e) {
       if (archive.effectsWait() && !status.groups().containsKey(ArchiveStatus.State.DETACHED)) {

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,7 +46,18 @@ public final class ArchivedHistory {
   }
 
   public CheckpointShelf checkpoints(int group) {
-    return new CheckpointShelf(vault, folder, group, skipsBadObjects);
+    return new CheckpointShelf(
+        vault, folder, group, skipsBadObjects, () -> firstKeptCheckpoint(group));
+  }
+
+  private long firstKeptCheckpoint(int group) throws IOException {
+    HistoryManifest latest = soundManifest();
+    return latest == null ? 1 : latest.checkpoints().get(group).first();
+  }
+
+  /** See {@link Vault#forEachGroup}. */
+  public <T> List<T> forEachGroup(int groups, Vault.GroupWork<T> work) throws IOException {
+    return vault.forEachGroup(groups, work);
   }
 
   /** Whether the group's first upload has finished, even if its checkpoints were lost since. */
@@ -86,11 +98,15 @@ public final class ArchivedHistory {
 
   /** A stream may be pruned while it is so young that listings lack it. */
   public Map<Integer, Span> keptStreams() throws IOException {
+    HistoryManifest latest = soundManifest();
+    return latest == null ? Map.of() : latest.streams();
+  }
+
+  private @Nullable HistoryManifest soundManifest() throws IOException {
     try {
-      HistoryManifest latest = manifests().latest();
-      return latest == null ? Map.of() : latest.streams();
+      return manifests().latest();
     } catch (BadArchive damaged) {
-      return Map.of(); // Whoever needs the manifest itself reports it.
+      return null; // Whoever needs the manifest itself reports it.
     }
   }
 
@@ -101,8 +117,9 @@ public final class ArchivedHistory {
 
   /** A segment with the marks of the last one before it, and no entries. */
   private StreamSegment fillerAt(int stream, long number) throws IOException {
-    long before = stream(stream).lastBefore(number);
-    StreamSegment last = before == 0 ? StreamSegment.EMPTY : stream(stream).get(before);
+
+    StreamSegment last =
+        Objects.requireNonNullElse(stream(stream).soundBefore(number), StreamSegment.EMPTY);
     return new StreamSegment(last.seal(), last.wallMillis(), last.marks(), List.of());
   }
 
@@ -135,6 +152,23 @@ public final class ArchivedHistory {
     if (series.has(segment) && !series.has(segment + 1) && series.last() <= segment) {
       beginStream(StreamNumbers.after(stream));
       vault.delete(series.nameOf(segment));
+    }
+  }
+
+  /** Whether a group's checkpoint is there, and no key or release could read its description. */
+  public boolean isCheckpointDamaged(int group, long number) throws IOException {
+    return vault.isDamaged(checkpoints(group).series().nameOf(number));
+  }
+
+  /**
+   * Makes a damaged checkpoint a lost one, whose number the next upload takes. A manifest first
+   * puts it on record, so that no restore takes the group for one that has had none.
+   */
+  public void takeBackCheckpoint(int group, long number, HistoryManifest latest)
+      throws IOException {
+    if (publish(nextManifest(latest.description(), latest.wallMillis()))
+        && isCheckpointDamaged(group, number)) {
+      vault.delete(checkpoints(group).series().nameOf(number));
     }
   }
 
@@ -355,6 +389,37 @@ public final class ArchivedHistory {
     }
   }
 
+  /**
+   * Stores a manifest with another description, and the spans of the latest. That takes no request
+   * for any group.
+   */
+  public void redescribe(Description description, long wallMillis) throws IOException {
+    for (boolean stored = false; !stored; ) {
+      HistoryManifest latest = manifests().latest();
+      stored =
+          publish(
+              latest == null
+                  ? nextManifest(description, wallMillis)
+                  : new HistoryManifest(
+                      latest.number() + 1,
+                      wallMillis,
+                      description,
+                      latest.streams(),
+                      latest.checkpoints()));
+    }
+  }
+
+  /** Deletes the oldest manifest to make room, unless only two are left. Returns whether it has. */
+  boolean deleteSpareManifest() throws IOException {
+    Series<HistoryManifest> manifests = manifests();
+    long oldest = manifests.firstListed();
+    boolean isSpare = oldest > 0 && oldest < manifests.last() - 1;
+    if (isSpare) {
+      vault.delete(manifests.nameOf(oldest));
+    }
+    return isSpare;
+  }
+
   /** Returns false if another manifest has taken this one's number. */
   public boolean publish(HistoryManifest manifest) throws IOException {
     return manifests().put(manifest.number(), manifest.encode());
@@ -379,10 +444,10 @@ public final class ArchivedHistory {
               ? new Span(kept.first(), stream(node).last())
               : extended(kept, stream(node)));
     }
-    List<Span> checkpoints = new ArrayList<>();
-    for (Span kept : latest.checkpoints()) {
-      checkpoints.add(extended(kept, checkpoints(checkpoints.size()).series()));
-    }
+    List<Span> before = latest.checkpoints();
+    List<Span> checkpoints =
+        forEachGroup(
+            before.size(), group -> extended(before.get(group), checkpoints(group).series()));
     return new HistoryManifest(latest.number() + 1, wallMillis, description, streams, checkpoints);
   }
 

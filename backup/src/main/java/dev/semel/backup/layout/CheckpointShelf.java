@@ -32,9 +32,16 @@ public final class CheckpointShelf {
   private final Vault vault;
   private final int group;
   private final String partsFolder;
+  private final Series.Start firstKept;
   private final Series<ArchivedCheckpoint> series;
 
-  CheckpointShelf(Vault vault, String historyFolder, int group, boolean skipsBadObjects) {
+  CheckpointShelf(
+      Vault vault,
+      String historyFolder,
+      int group,
+      boolean skipsBadObjects,
+      Series.Start firstKept) {
+    this.firstKept = firstKept;
     this.vault = vault;
     this.group = group;
     partsFolder = partsIn(historyFolder);
@@ -47,12 +54,12 @@ public final class CheckpointShelf {
   }
 
   private ArchivedCheckpoint before(long number) throws IOException {
-    long before = series.lastBefore(number);
-    if (before == 0) {
+    ArchivedCheckpoint before = series.soundBefore(number);
+    if (before == null) {
       throw BadArchive.object(
           series.nameOf(number), "is missing or damaged, and has no predecessor");
     }
-    return series.get(before);
+    return before;
   }
 
   public Series<ArchivedCheckpoint> series() {
@@ -86,7 +93,8 @@ public final class CheckpointShelf {
             || (previous.op() == op && !(previous.borrows() && loans.isEmpty())))) {
       return previous;
     }
-    long number = previous == null ? 1 : previous.number() + 1;
+    // If every checkpoint was lost, readers still begin where pruning left off.
+    long number = previous == null ? firstKept.number() : previous.number() + 1;
     Map<String, Part> shared = new HashMap<>();
     for (Part part : presentOf(previous == null ? loans : previous.parts())) {
       if (!part.isBorrowed() || !loans.isEmpty()) {

@@ -8,11 +8,17 @@ import java.util.stream.IntStream;
 /** Each group's highest op in a detached history's archive, perhaps of an abandoned log. */
 public record HeldOps(ArchivedHistory history, List<Long> highest) {
   public static HeldOps read(ArchivedHistory history, int groups) throws IOException {
-    long[] heldOps = new long[groups];
-    for (int group = 0; group < heldOps.length; group++) {
-      ArchivedCheckpoint latest = history.checkpoints(group).series().latest();
-      heldOps[group] = latest == null ? 0 : latest.op();
-    }
+    long[] heldOps =
+        history
+            .forEachGroup(
+                groups,
+                group -> {
+                  ArchivedCheckpoint latest = history.checkpoints(group).series().latest();
+                  return latest == null ? 0L : latest.op();
+                })
+            .stream()
+            .mapToLong(Long::longValue)
+            .toArray();
     for (StreamEnd end : history.streamEnds().values()) {
       for (Mark mark : end.marks()) {
         heldOps[mark.group()] = Math.max(heldOps[mark.group()], mark.commit());

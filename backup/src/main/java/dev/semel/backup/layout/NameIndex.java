@@ -6,6 +6,7 @@ import dev.semel.base.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -55,6 +56,9 @@ record NameIndex(Vault vault) {
   /** A damaged version costs only its one new name, and only until listings show that. */
   private Series<List<String>> versions() {
     return new Series<>(
-        vault, "names", in -> in.list(ByteReader::text), version -> namesIn(version - 1));
+        vault,
+        "names",
+        in -> in.list(ByteReader::text),
+        version -> Objects.requireNonNullElse(versions().soundBefore(version), List.of()));
   }
 }

@@ -43,7 +43,7 @@ public final class Retention {
     long lastManifest = whole.number() - 1;
     try {
       Plan plan = plan(history, whole, cutOffMillis);
-      if (history.isSealed() || !history.publish(plan.manifest())) {
+      if (history.isSealed() || !publish(history, plan.manifest(), whole)) {
         return false;
       }
       lastManifest++;
@@ -57,6 +57,26 @@ public final class Retention {
         throw fault;
       }
       return false; // Another node has pruned meanwhile, and may have deleted what this one read.
+    }
+  }
+
+  /**
+   * A full store has no room for the manifest that would let it be pruned. The spare manifests are
+   * its ballast, and each that is stored puts one back.
+   */
+  private static boolean publish(
+      ArchivedHistory history, HistoryManifest pruned, HistoryManifest whole) throws IOException {
+    for (int deleted = 0; ; deleted++) {
+      try {
+        return history.publish(pruned);
+      } catch (IOException failure) {
+        if (failure instanceof BadArchive
+            || pruned.equals(whole)
+            || deleted == SPARE_MANIFESTS
+            || !history.deleteSpareManifest()) {
+          throw failure;
+        }
+      }
     }
   }
 

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Series<T> {
   private static final int FOLDER_SIZE = 1000;
+
+  /** A search for a sound object ends after so many bad ones, whatever the store says it has. */
+  private static final int MOST_BAD_IN_A_ROW = 1000;
+
   private static final Predicate<String> IS_NUMBER =
       Pattern.compile("0|[1-9][0-9]{0,17}").asMatchPredicate();
 
@@ -75,6 +79,21 @@ public final class Series<T> {
     }
   }
 
+  /** The nearest object before this number that can be read, if there is one. */
+  @Nullable T soundBefore(long number) throws IOException {
+    long before = number;
+    for (int bad = 0; bad < MOST_BAD_IN_A_ROW; bad++) {
+      before = lastBefore(before);
+      try {
+        return before == 0 ? null : vault.read(nameOf(before), decoder);
+      } catch (BadArchive passedOver) {
+        // The one before it may be sound.
+      }
+    }
+    throw BadArchive.object(
+        nameOf(number), "follows " + MOST_BAD_IN_A_ROW + " that cannot be read");
+  }
+
   public boolean has(long number) throws IOException {
     return vault.has(nameOf(number));
   }
@@ -122,6 +141,17 @@ public final class Series<T> {
             return each;
           }
         }
+      }
+    }
+    return 0;
+  }
+
+  /** The lowest number that a listing shows, or 0. */
+  long firstListed() throws IOException {
+    for (long thousand : numbersIn(vault, folder)) {
+      List<Long> numbers = numbersIn(vault, folder + "/" + thousand);
+      if (!numbers.isEmpty()) {
+        return numbers.getFirst();
       }
     }
     return 0;

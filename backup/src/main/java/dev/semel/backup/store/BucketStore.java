@@ -14,6 +14,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -23,22 +24,30 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.BinaryUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/** Objects in an S3-compatible bucket that has conditional writes. */
+/**
+ * Objects in an S3-compatible bucket that has conditional writes. A gateway may answer any request
+ * with 200, so a success counts only with the bucket's own proof, and is otherwise a failure.
+ */
 public final class BucketStore implements ObjectStore {
   /** A connection that is silent for this long is given up, and the request is tried again. */
   private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -49,7 +58,8 @@ public final class BucketStore implements ObjectStore {
   /** Pauses are random, and three attempts may all fall within another's write. */
   private static final int ATTEMPTS = 5;
 
-  private static final int DELETES_AT_ONCE = 32;
+  /** Fewer than the client has connections, so that uploads go on. */
+  private static final int REQUESTS_AT_ONCE = 32;
 
   /**
    * How to reach a bucket. The keys are asked for with each request, so they can be rotated.
@@ -152,30 +162,37 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String name, byte[] contents) throws IOException {
+    byte[] md5 = Md5Utils.computeMD5Hash(contents);
+    SdkHttpResponse reply;
     try {
       // A bucket with Object Lock needs a checksum, and every compatible server knows this one.
-      client.putObject(
-          it ->
-              it.bucket(bucket)
-                  .key(prefix + name)
-                  .ifNoneMatch("*")
-                  .contentMD5(Md5Utils.md5AsBase64(contents)),
-          RequestBody.fromBytes(contents));
-      return true;
+      reply =
+          client
+              .putObject(
+                  it ->
+                      it.bucket(bucket)
+                          .key(prefix + name)
+                          .ifNoneMatch("*")
+                          .contentMD5(BinaryUtils.toBase64(md5)),
+                  RequestBody.fromBytes(contents))
+              .sdkHttpResponse();
     } catch (SdkException e) {
       if (e instanceof S3Exception refusal && refusal.statusCode() == 412) {
         return false;
       }
       throw failure(e);
     }
+    // A bucket that encrypts objects with a key of its own gives them other tags.
+    if (!BucketReplies.names(reply, md5) && !Arrays.equals(get(name), contents)) {
+      throw foreignReply("the write of " + name);
+    }
+    return true;
   }
 
   @Override
   public byte @Nullable [] get(String name) throws IOException {
     try {
-      return client
-          .getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name))
-          .asByteArrayUnsafe();
+      return read(name).asByteArrayUnsafe();
     } catch (NoSuchKeyException absent) {
       return null;
     } catch (SdkException e) {
@@ -183,16 +200,37 @@ public final class BucketStore implements ObjectStore {
     }
   }
 
+  /**
+   * A sound object is its own proof. A page must not pass for a damaged one, which may be deleted.
+   */
+  private ResponseBytes<GetObjectResponse> read(String name) throws IOException {
+    ResponseBytes<GetObjectResponse> object =
+        client.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name));
+    if (!BucketReplies.isBuckets(object.response().sdkHttpResponse())
+        && ArchiveKey.damageOf(object.asByteArrayUnsafe()) != null) {
+      throw foreignReply("the request for " + name);
+    }
+    return object;
+  }
+
   @Override
   public boolean has(String name) throws IOException {
     try {
-      client.headObject(it -> it.bucket(bucket).key(prefix + name));
-      return true;
+      return BucketReplies.isBuckets(head(name).sdkHttpResponse()) || get(name) != null;
     } catch (NoSuchKeyException absent) {
       return false;
     } catch (SdkException e) {
       throw failure(e);
     }
+  }
+
+  private HeadObjectResponse head(String name) {
+    return client.headObject(it -> it.bucket(bucket).key(prefix + name));
+  }
+
+  @Override
+  public int requestsAtOnce() {
+    return REQUESTS_AT_ONCE;
   }
 
   @Override
@@ -202,6 +240,9 @@ public final class BucketStore implements ObjectStore {
     try {
       for (ListObjectsV2Response page :
           client.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/"))) {
+        if (page.isTruncated() == null && page.name() == null) {
+          throw foreignReply("the listing of " + start);
+        }
         // The SDK's pager takes a page with no token for the last.
         if (Boolean.TRUE.equals(page.isTruncated())
             && Objects.toString(page.nextContinuationToken(), "").isEmpty()) {
@@ -226,8 +267,11 @@ public final class BucketStore implements ObjectStore {
   @Override
   public String origin(String name) throws IOException {
     try {
+      HeadObjectResponse head = head(name);
       return "made "
-          + client.headObject(it -> it.bucket(bucket).key(prefix + name)).lastModified()
+          + (BucketReplies.isBuckets(head.sdkHttpResponse())
+              ? head.lastModified()
+              : read(name).response().lastModified())
           + " in bucket "
           + URLEncoder.encode(bucket + "/" + prefix, StandardCharsets.UTF_8)
           + client
@@ -255,15 +299,28 @@ public final class BucketStore implements ObjectStore {
   @Override
   public void deleteAll(String folder, List<String> names) throws IOException {
     try {
-      names.stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  DELETES_AT_ONCE,
-                  name -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name))))
-          .forEach(_ -> {});
+      List<SdkHttpResponse> replies =
+          names.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      REQUESTS_AT_ONCE,
+                      name ->
+                          client
+                              .deleteObject(it -> it.bucket(bucket).key(prefix + name))
+                              .sdkHttpResponse()))
+              .toList();
+      if (!replies.stream().allMatch(it -> it.statusCode() == 204 || BucketReplies.isBuckets(it))) {
+        throw foreignReply("a deletion");
+      }
     } catch (SdkException e) {
       throw failure(e);
     }
+  }
+
+  private IOException foreignReply(String request) {
+    return new IOException(
+        "the bucket %s did not confirm %s; a gateway may have answered in its place"
+            .formatted(bucket, request));
   }
 
   private IOException failure(SdkException cause) {

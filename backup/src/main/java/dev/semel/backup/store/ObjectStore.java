@@ -26,6 +26,11 @@ public interface ObjectStore {
    */
   List<String> list(String folder) throws IOException;
 
+  /** How many requests are worth making side by side, to hide the store's distance. */
+  default int requestsAtOnce() {
+    return 1;
+  }
+
   /** Words that tell an object from a copy of it, as far as the store can. */
   default String origin(String name) throws IOException {
     return "";

@@ -2,13 +2,22 @@ package dev.semel.backup.store;
 
 import dev.semel.base.ByteReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A store whose objects are encrypted, and checked whenever they are read. Thread-safe. */
 public final class Vault {
+  /** Requests about one group. */
+  public interface GroupWork<T> {
+    T on(int group) throws IOException;
+  }
+
   private final ObjectStore store;
   private final ArchiveKey key;
 
@@ -57,6 +66,28 @@ public final class Vault {
       return decoder.apply(new ByteReader(get(name)));
     } catch (ByteReader.Malformed e) {
       throw BadArchive.object(name, "is malformed: " + e.getMessage());
+    }
+  }
+
+  /** The result for each of so many groups, in order. A distant store is asked side by side. */
+  public <T> List<T> forEachGroup(int groups, GroupWork<T> work) throws IOException {
+    Function<Integer, T> unchecked =
+        group -> {
+          try {
+            return work.on(group);
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        };
+    int atOnce = store.requestsAtOnce();
+    Stream<Integer> all = IntStream.range(0, groups).boxed();
+    try {
+      return (atOnce == 1
+              ? all.map(unchecked)
+              : all.gather(Gatherers.mapConcurrent(atOnce, unchecked)))
+          .toList();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
     }
   }
 

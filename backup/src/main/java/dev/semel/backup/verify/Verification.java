@@ -9,6 +9,7 @@ import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.BadArchive;
+import dev.semel.backup.store.Vault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ public final class Verification {
       if (mayBeUnfinished && history.isBlank()) {
         return;
       }
+      List<Long> lastBefore = lastCheckpoints();
       HistoryReader reader = new HistoryReader(history);
       HistoryManifest manifest = reader.manifest();
       List<Check> checks = new ArrayList<>();
@@ -94,23 +96,27 @@ public final class Verification {
       long[] afterOps = new long[manifest.description().groups()];
       long[] afterHashes = new long[afterOps.length];
       long[] throughOps = new long[afterOps.length];
-      for (int each = 0; each < afterOps.length; each++) {
-        int group = each;
-        Read ends =
-            () -> {
-              if (mayBeUnfinished && !history.hasHadCheckpoint(group)) {
-                return;
-              }
-              GroupEnd end = reader.end(group);
-              afterOps[group] = end.latest().op();
-              afterHashes[group] = end.latest().checkpoint().hash();
-              throughOps[group] = end.op();
-              long last = end.latest().number();
-              long first = onlyLatest ? last : manifest.checkpoints().get(group).first();
-              checks.addAll(parts(group, first, last));
-            };
-        faultOf(new Check(ends, _ -> true)).ifPresent(faults);
-      }
+      Vault.GroupWork<List<Check>> checksOfGroup =
+          group -> {
+            List<Check> found = new ArrayList<>();
+            Read ends =
+                () -> {
+                  if (mayBeUnfinished && !history.hasHadCheckpoint(group)) {
+                    return;
+                  }
+                  GroupEnd end = reader.end(group);
+                  afterOps[group] = end.latest().op();
+                  afterHashes[group] = end.latest().checkpoint().hash();
+                  throughOps[group] = end.op();
+                  long last = end.latest().number();
+                  long first = onlyLatest ? last : manifest.checkpoints().get(group).first();
+                  found.addAll(
+                      parts(group, first, last, lastBefore.isEmpty() ? 0 : lastBefore.get(group)));
+                };
+            faultOf(new Check(ends, _ -> true)).ifPresent(this::report);
+            return found;
+          };
+      history.forEachGroup(afterOps.length, checksOfGroup).forEach(checks::addAll);
       checks.addFirst(
           new Check(() -> replay(reader, afterOps, afterHashes, throughOps), _ -> true));
       Stream<Check> all = checks.stream();
@@ -168,22 +174,40 @@ public final class Verification {
   /** Entries that were pruned before they could be read are no gap. */
   private void closeExpiredGaps(HistoryManifest begun) throws IOException {
     HistoryManifest now = history.manifests().latest();
-    for (int each = 0; now != null && each < begun.checkpoints().size(); each++) {
-      int group = each;
-      long first = now.checkpoints().get(group).first();
-      if (first > begun.checkpoints().get(group).first()) {
-        Read read =
-            () -> {
-              ArchivedCheckpoint kept = history.checkpoints(group).series().get(first);
-              gaps.add(group, 0, kept.op(), kept.wallMillis());
-            };
-        var _ = faultOf(new Check(read, _ -> false)); // Only the checks before report faults.
-      }
+    if (now == null) {
+      return;
     }
+    var _ =
+        history.forEachGroup(
+            begun.checkpoints().size(),
+            group -> {
+              long first = now.checkpoints().get(group).first();
+              Read read =
+                  () -> {
+                    if (first > begun.checkpoints().get(group).first()) {
+                      ArchivedCheckpoint kept = history.checkpoints(group).series().get(first);
+                      gaps.add(group, 0, kept.op(), kept.wallMillis());
+                    }
+                  };
+              return faultOf(new Check(read, _ -> false)); // Only the checks before report faults.
+            });
   }
 
-  /** A part that several checkpoints share is read once, for the latest of them. */
-  private Collection<Check> parts(int group, long first, long last) {
+  /** By group, the number of the latest checkpoint. It is empty if there is no manifest yet. */
+  private List<Long> lastCheckpoints() throws IOException {
+    HistoryManifest manifest = history.manifests().latest();
+    return history.forEachGroup(
+        manifest == null ? 0 : manifest.description().groups(),
+        group -> history.checkpoints(group).series().last());
+  }
+
+  /**
+   * A part that several checkpoints share is read once, for the latest of them.
+   *
+   * @param lastBefore the last that was stored before the streams' ends were read. The entries that
+   *     lead to a later one may lie beyond those ends, so it shows no gap.
+   */
+  private Collection<Check> parts(int group, long first, long last, long lastBefore) {
     CheckpointShelf shelf = history.checkpoints(group);
     Map<ArchivedCheckpoint.Part, Check> checks = new LinkedHashMap<>();
     for (long each = first; each <= last; each++) {
@@ -192,13 +216,20 @@ public final class Verification {
       Read list =
           () -> {
             ArchivedCheckpoint kept = shelf.series().get(number);
-            gaps.add(group, checks.isEmpty() ? 0 : kept.op(), kept.op(), kept.wallMillis());
+            if (checks.isEmpty() || number <= lastBefore) {
+              gaps.add(group, checks.isEmpty() ? 0 : kept.op(), kept.op(), kept.wallMillis());
+            }
             kept.parts()
                 .forEach(part -> checks.put(part, new Check(() -> shelf.read(part), isKept)));
           };
-      faultOf(new Check(list, isKept)).ifPresent(faults);
+      faultOf(new Check(list, isKept)).ifPresent(this::report);
     }
     return checks.values();
+  }
+
+  /** Groups are read side by side. */
+  private synchronized void report(String fault) {
+    faults.accept(fault);
   }
 
   private Optional<String> faultOf(Check check) {

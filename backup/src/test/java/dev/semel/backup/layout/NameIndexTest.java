@@ -1,6 +1,7 @@
 package dev.semel.backup.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.MemoryStore;
@@ -8,10 +9,29 @@ import dev.semel.backup.store.ObjectStore;
 import dev.semel.backup.store.Vault;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class NameIndexTest {
+  @Test
+  void aStoreThatClaimsEveryNameEndsInAFault() {
+    ObjectStore boasting =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "has" -> true;
+                      case "list" -> List.of();
+                      default -> new byte[1];
+                    });
+    NameIndex index = new NameIndex(new Vault(boasting, new ArchiveKey("k".repeat(32))));
+
+    assertThatThrownBy(() -> index.list("streams")).hasMessageContaining("cannot be read");
+  }
+
   @Test
   void aWriterThatManyHaveOvertakenFailsOnce() throws IOException {
     MemoryStore objects = new MemoryStore();

@@ -2,6 +2,7 @@ package dev.semel.cli.backup;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
@@ -15,6 +16,7 @@ import dev.semel.server.restore.Planner;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -146,20 +148,29 @@ public final class ArchiveSummary {
       }
       HistoryReader reader = new HistoryReader(history);
       String written = reader.manifest().description().place();
-      long earliest = 0;
+
       long latest =
           reader.streamEnds().values().stream().mapToLong(StreamEnd::wallMillis).max().orElse(0);
       long bytes = 0;
-      List<GroupEnd> ends = new ArrayList<>();
+      int groups = reader.manifest().description().groups();
+      if (sealed && history.forEachGroup(groups, history::hasHadCheckpoint).contains(false)) {
+        return new Summary(name, true, shortfall, null);
+      }
+      List<GroupEnd> ends = history.forEachGroup(groups, reader::end);
+      List<Span> kept = reader.manifest().checkpoints();
+      long earliest =
+          Collections.max(
+              history.forEachGroup(
+                  groups,
+                  group ->
+                      history
+                          .checkpoints(group)
+                          .series()
+                          .get(kept.get(group).first())
+                          .wallMillis()));
       List<Integer> incomplete = new ArrayList<>();
-      for (int group = 0; group < reader.manifest().description().groups(); group++) {
-        if (sealed && !history.hasHadCheckpoint(group)) {
-          return new Summary(name, true, shortfall, null);
-        }
-        GroupEnd end = reader.end(group);
-        ends.add(end);
-        long first = reader.manifest().checkpoints().get(group).first();
-        earliest = Math.max(earliest, history.checkpoints(group).series().get(first).wallMillis());
+      for (int group = 0; group < groups; group++) {
+        GroupEnd end = ends.get(group);
         latest = Math.max(latest, end.latest().wallMillis());
         bytes += end.latest().bytes();
         if (!end.complete()) {

@@ -9,6 +9,7 @@ import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.layout.Series;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamNumbers;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.host.status.KnownCluster;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -112,7 +113,13 @@ final class ArchiveAudit {
       return 1;
     }
     CheckpointShelf shelf = history.checkpoints(group);
-    ArchivedCheckpoint latest = shelf.series().latest();
+    ArchivedCheckpoint latest;
+    try {
+      latest = shelf.series().latest();
+    } catch (BadArchive fault) {
+      takeBackIfDamaged(known, group, manifest);
+      return 3;
+    }
     long number = latest == null ? 0 : latest.number();
     long op = latest == null ? 0 : latest.op();
     boolean isLost =
@@ -122,13 +129,32 @@ final class ArchiveAudit {
         && shelf.series().last() == number
         && losses.isUnchanged(known)
         && !history.isSealed()) {
-      note(
-          "checkpoint-" + group + "-" + op + "-" + manifest.number(),
-          IntStream.range(0, cluster.groupCount())
-              .mapToObj(each -> each == group ? op + 1 : -1)
-              .toList());
+      noteCheckpoint(group, op, manifest);
     }
     return 3 + (latest == null ? 0 : latest.owners().size());
+  }
+
+  /**
+   * No upload can follow a damaged checkpoint. It may have bridged any gap up to the archive's end.
+   */
+  private void takeBackIfDamaged(KnownArchive known, int group, HistoryManifest manifest)
+      throws IOException {
+    long last = history.checkpoints(group).series().last();
+    if (history.isCheckpointDamaged(group, last)
+        && losses.isUnchanged(known)
+        && !history.isSealed()) {
+      noteCheckpoint(group, Math.max(0, known.of(group).op()), manifest);
+      history.takeBackCheckpoint(group, last, manifest);
+    }
+  }
+
+  /** Calls for a checkpoint of the group beyond this op. */
+  private void noteCheckpoint(int group, long op, HistoryManifest manifest) throws IOException {
+    note(
+        "checkpoint-" + group + "-" + op + "-" + manifest.number(),
+        IntStream.range(0, cluster.groupCount())
+            .mapToObj(each -> each == group ? op + 1 : -1)
+            .toList());
   }
 
   private void note(String name, List<Long> ops) throws IOException {

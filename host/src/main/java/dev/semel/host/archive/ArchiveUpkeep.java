@@ -136,12 +136,15 @@ final class ArchiveUpkeep {
   }
 
   /** Goes by a time that most of these members' clocks have reached, and waits if there is none. */
-  void pruneIfDue(long nowNanos, Members members) {
+  void pruneIfDue(long nowNanos, Members members, boolean hasOpenedStream) {
     long now = cluster.clocks().passedAmong(members);
     if (cluster.leadsHere(0) && now != AgreedTime.UNKNOWN && !pruning && prunes.take(nowNanos)) {
       pruning = true;
       tasks.run(
           () -> {
+            if (!hasOpenedStream && (history.manifests().last() == 0 || history.isImported())) {
+              return false; // This cluster has not written here.
+            }
             var description = ports.describer().describe(history, cluster.groupCount());
             if (Retention.prune(history, description, now, now - ports.retention().toMillis())) {
               for (String ancestor : ports.ancestry().before(historyName())) {

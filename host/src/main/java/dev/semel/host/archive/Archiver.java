@@ -183,8 +183,11 @@ public final class Archiver {
     drain.tick();
     sendNews();
     Members members = timekeepers;
+    // A node cannot open its stream in a full archive until that has been pruned.
+    if (members != null && (stream.known() != null || stream.error() != null)) {
+      upkeep.pruneIfDue(nanoTime.getAsLong(), members, stream.known() != null);
+    }
     if (members != null && stream.known() != null) {
-      upkeep.pruneIfDue(nanoTime.getAsLong(), members);
       long wallMillis = agreedMillis(members);
       if (!cluster.leadsHere(0)) {
         standby.forget();

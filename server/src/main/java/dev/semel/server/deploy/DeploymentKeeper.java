@@ -160,7 +160,10 @@ public final class DeploymentKeeper {
       LoadedJars loaded = LoadedJars.of(store, next.jars(), settings);
       checked = new Checked(loaded, !next.hasSettings(), ticks + EXPECTANT_TICKS);
     }
-    store.archive(next);
+    // A repeat of a deployment that has committed need not wait for the archive.
+    if (!next.equals(newest())) {
+      store.archive(next);
+    }
     LOG.warn("an operator proposed {}", next);
     groups.submit(
         MapAuthority.groupIn(map),

@@ -169,12 +169,10 @@ public final class FolderStandby {
     if (last.plan() == null || isForThisNode(last)) {
       return last.plan() == null ? null : last;
     }
-    for (int group = 0; group < last.plan().groups().size(); group++) {
-      if (!archive.history(last.history()).hasHadCheckpoint(group)) {
-        return null;
-      }
-    }
-    return last;
+    ArchivedHistory next = archive.history(last.history());
+    return next.forEachGroup(last.plan().groups().size(), next::hasHadCheckpoint).contains(false)
+        ? null
+        : last;
   }
 
   private boolean isForThisNode(Step step) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -58,17 +59,23 @@ public final class HistoryLines {
       String starts = RestorePlan.startsOf(history);
       archive.vault().list(starts).forEach(group -> names.add(starts + "/" + group));
     }
-    for (String name : names) {
-      try {
-        var _ = archive.vault().find(name);
-      } catch (BadArchive fault) {
-        faults.accept(String.valueOf(fault.getMessage()));
-      }
-    }
+    archive
+        .vault()
+        .forEachGroup(names.size(), index -> faultOf(archive, names.get(index)))
+        .forEach(fault -> fault.ifPresent(faults));
     try {
       checkPlans(archive);
     } catch (BadArchive fault) {
       faults.accept(String.valueOf(fault.getMessage()));
+    }
+  }
+
+  private static Optional<String> faultOf(Archive archive, String name) throws IOException {
+    try {
+      var _ = archive.vault().find(name);
+      return Optional.empty();
+    } catch (BadArchive fault) {
+      return Optional.ofNullable(fault.getMessage());
     }
   }
 

@@ -44,7 +44,8 @@ public final class PlanDraft {
   /** The evidence against each history of the line. */
   private final Map<String, List<Shortfall>> shortfalls = new HashMap<>();
 
-  private @Nullable String whyIncomplete;
+  /** Groups are planned side by side, and any of their reasons will do. */
+  private volatile @Nullable String whyIncomplete;
 
   PlanDraft(Archive archive, String url, RestoreRequest request) throws IOException {
     this.archive = archive;
@@ -139,21 +140,25 @@ public final class PlanDraft {
             ? known.map().groups()
             : reader(line.getFirst().history()).manifest().description().groups();
     String parting = partingOf(line, source);
-    List<Group> groups = new ArrayList<>();
-    for (int group = 0; group < count; group++) {
-      Group planned = sourceOf(group, line.get(source));
-      for (Step later : line.subList(source + 1, line.size())) {
-        planned = withLater(planned, group, later);
-      }
-      planned = parting == null ? planned : planned.with(planned.later(), false, parting);
-      groups.add(planned.withBegun(begunBeside(planned, group, line)));
-    }
+    List<Step> fromSource = line.subList(source, line.size());
+    List<Group> groups =
+        archive.vault().forEachGroup(count, group -> planOf(group, line, fromSource, parting));
     for (Map.Entry<String, List<StandbyNote.Position>> history : noted.entrySet()) {
       for (StandbyNote.Position read : history.getValue()) {
         groups.get(read.group()).checkRead(read.group(), history.getKey(), read.op());
       }
     }
     return groups;
+  }
+
+  private Group planOf(int group, List<Step> line, List<Step> fromSource, @Nullable String parting)
+      throws IOException {
+    Group planned = sourceOf(group, fromSource.getFirst());
+    for (Step later : fromSource.subList(1, fromSource.size())) {
+      planned = withLater(planned, group, later);
+    }
+    planned = parting == null ? planned : planned.with(planned.later(), false, parting);
+    return planned.withBegun(begunBeside(planned, group, line));
   }
 
   /** The notes are read before the streams, so a sound archive has all that they name. */
@@ -387,7 +392,7 @@ public final class PlanDraft {
     return archive.history(step.history()).hasHadCheckpoint(group);
   }
 
-  private HistoryReader reader(String history) throws IOException {
+  private synchronized HistoryReader reader(String history) throws IOException {
     HistoryReader reader = readers.get(history);
     if (reader == null) {
       reader = new HistoryReader(archive.history(history));

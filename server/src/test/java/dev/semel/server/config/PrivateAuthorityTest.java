@@ -60,6 +60,7 @@ class PrivateAuthorityTest {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             asked.complete(exchange.getRequestURI().getPath());
+            exchange.getResponseHeaders().add("x-amz-request-id", "1");
             exchange.sendResponseHeaders(200, -1);
           }
         });

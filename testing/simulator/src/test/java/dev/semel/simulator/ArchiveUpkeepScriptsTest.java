@@ -120,6 +120,17 @@ class ArchiveUpkeepScriptsTest {
   }
 
   @Test
+  void aDamagedListOfTheLatestCheckpointsPartsIsUploadedAgain() throws IOException {
+    archiveFor(DAY);
+    Series<ArchivedCheckpoint> checkpoints = history.checkpoints(0).series();
+    archive.damage(checkpoints.nameOf(checkpoints.last()));
+    assertThat(faults()).isNotEmpty();
+    serve(30);
+
+    assertRestoresToTheEnd();
+  }
+
+  @Test
   void aLostListOfTheLatestCheckpointsPartsIsUploadedAgain() throws IOException {
     archiveFor(DAY);
     Series<ArchivedCheckpoint> checkpoints = history.checkpoints(0).series();

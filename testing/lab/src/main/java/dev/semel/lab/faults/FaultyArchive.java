@@ -32,6 +32,11 @@ record FaultyArchive(ObjectStore real, FaultInjector injector) implements Object
   }
 
   @Override
+  public int requestsAtOnce() {
+    return real.requestsAtOnce();
+  }
+
+  @Override
   public String origin(String name) throws IOException {
     return real.origin(name);
   }
