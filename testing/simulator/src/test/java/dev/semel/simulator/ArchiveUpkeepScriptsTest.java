@@ -120,6 +120,17 @@ class ArchiveUpkeepScriptsTest {
   }
 
   @Test
+  void nodesThatStartBesideAFullArchivePruneIt() {
+    archiveFor(Duration.ofSeconds(80));
+    serve(60);
+    var _ = archive.suffer(Trouble.FULL, _ -> true);
+    restartAll();
+    serve(45);
+
+    assertThat(archive.deleted()).as("room is made").anyMatch(it -> it.contains("/manifests/"));
+  }
+
+  @Test
   void aDamagedListOfTheLatestCheckpointsPartsIsUploadedAgain() throws IOException {
     archiveFor(DAY);
     Series<ArchivedCheckpoint> checkpoints = history.checkpoints(0).series();
