@@ -632,12 +632,14 @@
 | [A crash of all nodes left a gap in the archive](restore/crash-leaves-a-gap.md) | fixed |
 | [A damaged checkpoint barred the standby that had every entry](restore/damaged-checkpoint-bars-the-standby.md) | fixed |
 | [A damaged last segment stopped the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | fixed |
+| [A decayed checkpoint was never replaced](restore/decayed-checkpoint-is-never-replaced.md) | fixed |
 | [A delete that arrived late removed a confirmed segment](restore/late-delete-leaves-a-hole-in-the-archive.md) | fixed |
 | [A deployment that the archive refused stopped all effects](restore/refused-deploy-stops-all-effects.md) | fixed |
 | [A deployment waited for a hung archive, though the cluster was detached](restore/deploy-waits-for-a-hung-archive.md) | fixed |
 | [A destination that was added in the lost time changed a retry's key](restore/added-destination-changes-a-retrys-key.md) | fixed |
 | [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
 | [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | fixed |
+| [A distant bucket failed every deployment](restore/distant-bucket-fails-every-deploy.md) | fixed |
 | [A drain that reached nobody counted as done](restore/drain-that-reached-nobody-counts-as-done.md) | fixed |
 | [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
@@ -645,7 +647,9 @@
 | [A finding showed a cut answer as if it were whole](restore/finding-shows-a-cut-answer-as-whole.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
 | [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | fixed |
+| [A full archive was never pruned](restore/full-archive-is-never-pruned.md) | fixed |
 | [A gap hid an operator's repeat from the findings](restore/gap-hides-a-repeat.md) | fixed |
+| [A gateway's 200 passed for the bucket's](restore/gateways-200-passes-for-the-buckets.md) | fixed |
 | [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | fixed |
 | [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
@@ -761,6 +765,7 @@
 | [Two restores of a restored cluster chose the same view](restore/two-restores-of-a-restored-cluster-share-a-view.md) | fixed |
 | [`--history` dropped a later history](restore/history-option-drops-a-later-history.md) | fixed |
 | [`backup verify` called an archive sound that could not be restored](restore/verify-skips-the-restores-plan.md) | fixed |
+| [`backup verify` took a later checkpoint for a gap](restore/verify-takes-a-later-checkpoint-for-a-gap.md) | fixed |
 | [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
 | [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |
 | [A backup's uncommitted entries charged a card twice](restore/restored-tail-charges-twice.md) | obsolete |

@@ -208,6 +208,7 @@
 | [Importing data folders](restore/importing-folders.md) | in force |
 | [Keys that name actions](restore/action-keys.md) | in force |
 | [One history holds one log](restore/one-history-one-log.md) | in force |
+| [Only the bucket's own proof counts](restore/only-the-buckets-proof-counts.md) | in force |
 | [Restoring into a new history](restore/restoring-into-a-new-history.md) | in force |
 | [Returning to a history that withdrew a call](restore/returning-to-a-withdrawal.md) | in force |
 | [The archive's gate as named phases and pure rules](restore/named-phases.md) | in force |
