@@ -3,8 +3,8 @@ import { isDeepStrictEqual } from "node:util";
 import { immediate } from "./immediate.js";
 import { writeJson, writeRecord } from "./json.js";
 
-/** A stage's items then take about 64 KiB at most, of the 1 MiB that a run may decide. */
-const LONGEST_JSON = 2 << 10;
+/** What one stage's items may take, of the 1 MiB that a run may decide. */
+const BYTES_OF_ITEMS = 64 << 10;
 
 /**
  * @internal An item as it was when its stage began. Other code may list the items in another order or leave some out, so
@@ -29,7 +29,7 @@ export class StageItems<I, T> {
     if (this.isStep) return [];
     const byDigest = new Map<string, T>();
     return items.map((value) => {
-      if (fitsRecord(value)) return { value };
+      if (fitsRecord(value, BYTES_OF_ITEMS / items.length)) return { value };
       const digest = digestOf(value);
       if (byDigest.has(digest) && !isDeepStrictEqual(byDigest.get(digest), value)) {
         throw new TypeError(`two items of the stage ${this.stage} look alike and are not equal; use plain data`);
@@ -75,15 +75,15 @@ function describe(value: unknown): string {
   if (Array.isArray(value)) return `[${value.map(describe).join()}]`;
   if ("toJSON" in value && typeof value.toJSON === "function") return describe(value.toJSON());
   const parts: unknown[] = value instanceof Map || value instanceof Set ? [...value] : Object.entries(value);
-  if (parts.length === 0 && !(value instanceof Map || value instanceof Set || fitsRecord(value))) {
+  if (parts.length === 0 && !(value instanceof Map || value instanceof Set || fitsRecord(value, BYTES_OF_ITEMS))) {
     throw new TypeError(`a ${value.constructor.name} shows no fields, so it cannot be in a stage's item`);
   }
   return `{${parts.map(describe).sort().join()}}`;
 }
 
-function fitsRecord(value: unknown): boolean {
+function fitsRecord(value: unknown, mostBytes: number): boolean {
   try {
-    return value !== undefined && Buffer.byteLength(writeRecord(value)) <= LONGEST_JSON;
+    return value !== undefined && Buffer.byteLength(writeRecord(value)) <= mostBytes;
   } catch {
     return false;
   }

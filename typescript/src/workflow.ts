@@ -75,7 +75,7 @@ export class Workflow<I extends NonNullable<unknown>> {
 
   /**
    * Has each change of state told, as to a sequence of events. If the listener cancels or purges, the stage that was
-   * entered does not begin.
+   * entered does not begin, and later listeners do not hear of it.
    */
   onEntered(listener: (tx: Transaction, state: string) => unknown): void {
     this.#listeners.push(listener);
@@ -301,7 +301,9 @@ export class Workflow<I extends NonNullable<unknown>> {
   /** Returns whether the listeners have left the key in that state. */
   #enter(tx: Transaction, state: string): boolean {
     this.flow.enter(tx, state);
-    for (const listener of this.#listeners) immediate(listener(tx, state));
+    for (const listener of this.#listeners) {
+      if (!this.#stages.has(state) || this.flow.of(tx) === state) immediate(listener(tx, state));
+    }
     return this.flow.of(tx) === state;
   }
 

@@ -126,6 +126,7 @@ test("an item that no record can hold is found by its value, or fails the run", 
   const [ann, bob] = [new Date(1), new Date(2)].map((at) => ({ at, tags: new Set(["x", "y"]) }));
   assert.deepEqual(retried([ann, bob], [bob, { tags: new Set(["y", "x"]), at: new Date(1) }]), ann);
   assert.throws(() => retried([ann, bob], [bob]), /no longer gives an item/);
+  assert.equal(retried(["a".repeat(10_000)], []), "a".repeat(10_000));
   const [long, other] = ["a", "b"].map((it) => it.repeat(100_000));
   assert.equal(retried([long, other], [other, long]), long);
 });
@@ -133,4 +134,17 @@ test("an item that no record can hold is found by its value, or fails the run", 
 test("a stored item is not given to code that expects other fields", () => {
   assert.deepEqual(retried([{ to: "ann", cents: 1 }], [{ to: "bob" }]), { to: "ann", cents: 1 });
   assert.throws(() => retried([{ to: "ann", cents: 1 }], [{ to: "ann", amount: 1 }]), /no longer gives an item/);
+});
+
+test("a listener does not hear of a stage that an earlier one has cancelled", () => {
+  const app = new Application("shop");
+  const order = app.workflow<true>(new State("order", "new"), { done: "paid", stuck: "stuck" });
+  const states: string[] = [];
+  order.await("shipping", "1d");
+  order.onEntered((tx, state) => state === "shipping" && order.cancel(tx));
+  order.onEntered((_, state) => states.push(state));
+  app.command("place", { input: String }, (tx) => order.start(tx, true));
+  new Sandbox(app).command("k", "place");
+
+  assert.deepEqual(states, ["cancelling", "cancelled"]);
 });

@@ -74,7 +74,7 @@ public final class Workflow<I> {
   private final StageResults results;
   private final Saga saga;
   private final Map<String, Stage> stages = new LinkedHashMap<>();
-  private BiConsumer<Transaction, String> onEntered = (tx, state) -> {};
+  private final List<BiConsumer<Transaction, String>> listeners = new ArrayList<>();
 
   private Workflow(
       Registry registry,
@@ -117,10 +117,10 @@ public final class Workflow<I> {
 
   /**
    * Has each change of state told, as to a {@link Sequence} of events. If the listener cancels or
-   * purges, the stage that was entered does not begin.
+   * purges, the stage that was entered does not begin, and later listeners do not hear of it.
    */
   public void onEntered(BiConsumer<Transaction, String> listener) {
-    onEntered = onEntered.andThen(listener);
+    listeners.add(listener);
   }
 
   /** Adds a stage of one call or message. Its undo can read its {@linkplain #resultOf result}. */
@@ -409,7 +409,12 @@ public final class Workflow<I> {
 
   /** Returns whether the listeners have left the key in that state. */
   private boolean enter(Transaction tx, String state) {
-    onEntered.accept(tx, flow.enter(tx, state));
+    flow.enter(tx, state);
+    for (BiConsumer<Transaction, String> listener : listeners) {
+      if (!stages.containsKey(state) || flow.of(tx).equals(state)) {
+        listener.accept(tx, state);
+      }
+    }
     return flow.of(tx).equals(state);
   }
 

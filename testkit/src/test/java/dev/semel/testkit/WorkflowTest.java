@@ -107,6 +107,21 @@ class WorkflowTest implements Application {
   }
 
   @Test
+  void aListenerDoesNotHearOfAStageThatAnEarlierOneHasCancelled() {
+    moreStages =
+        order ->
+            order.onEntered(
+                (tx, state) -> {
+                  if (state.equals("holding")) {
+                    var _ = order.cancel(tx);
+                  }
+                });
+    new Sandbox(this, "bank").command("k", "place", new Basket(List.of()));
+
+    assertThat(states).containsExactly("cancelling", "cancelled");
+  }
+
+  @Test
   void stagesThatCannotWorkAreRefusedAtTheirDeclaration() {
     moreStages = order -> order.await("waiting", String.class, Duration.ofDays(1));
     assertThatThrownBy(() -> new Sandbox(this, "bank")).hasStackTraceContaining("before the final");

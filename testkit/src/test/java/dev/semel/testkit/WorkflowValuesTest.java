@@ -9,6 +9,7 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.State;
 import dev.semel.api.Workflow;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
@@ -81,7 +82,9 @@ class WorkflowValuesTest {
   @Test
   void anItemThatIsNoLongerListedIsACopyOrFailsTheRun() {
     assertThat(retried(List.of(new Share("ann", 0)), List.of())).isEqualTo(new Share("ann", 0));
-    for (Object item : List.of(new Masked("GB1"), Map.entry("ann", 1L))) {
+    var grouped = Map.entry(DayOfWeek.MONDAY, List.of(Set.of(1L), Map.of(2L, new Share("ann", 3))));
+    assertThat(retried(List.of(grouped), List.of())).isEqualTo(grouped);
+    for (Object item : List.of(new Masked("GB1"), Map.entry("ann", new Masked("GB1")))) {
       assertThatThrownBy(() -> retried(List.of(item), List.of(new Masked("GB2"))))
           .hasMessageContaining("no longer gives an item");
     }
