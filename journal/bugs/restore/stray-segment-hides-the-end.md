@@ -17,6 +17,6 @@ Status: fixed.
 | Ask for the next segment after each write | It adds a request to every call's wait, and a stray that is listed early is not the next. |
 | Chain the segments by hashes | A new stored form, which level 11 could not read. |
 
-**What remains.** Marks fall at a stray, so a search can pass over segments before it. A restore is then refused for a missing entry, until the group's next checkpoint.
+**A second fault.** Marks fall at a stray, so a binary search could pass over the segments before it. A restore was then refused for a missing entry until the group's next checkpoint, and pruning, which searches the same way, deleted those segments. A search that has met a stray ends just after it. So it now reads the segment before that too, and searches on if that one is wanted, which costs one request a stream.
 
-**Test.** `LaggingListingTest.aStraySegmentBeyondAHoleHidesNothingThatWasStoredAfterIt`. The simulator puts storage back and lags listings, but its seeds had not met this.
+**Test.** `LaggingListingTest.aStraySegmentBeyondAHoleHidesNothingThatWasStoredAfterIt`, and `OverlappingPruningTest.aStraySegmentHidesNoEarlierOneFromAReaderOrAPruning`. The simulator puts storage back and lags listings, but its seeds had not met this.

@@ -42,6 +42,7 @@ class OverlappingPruningTest {
   private static final Description TWO_GROUPS =
       new Description("", 2, Map.of(), Map.of(), Map.of());
   private static final int LAST_OP = 24;
+  private static final ArchiveKey KEY = new ArchiveKey("k".repeat(32));
 
   private MemoryStore store = new MemoryStore();
 
@@ -118,6 +119,40 @@ class OverlappingPruningTest {
     history.checkpoints(0).upload(new OneChunk(LAST_OP + 1), LAST_OP + 1, 1);
 
     assertThat(new HistoryReader(history).end(0).op()).isEqualTo(LAST_OP + 1);
+  }
+
+  /** A stray was stored beyond a hole that has been filled since, so its marks are older. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStraySegmentHidesNoEarlierOneFromAReaderOrAPruning(boolean prunes) throws IOException {
+    for (long strayAfter = 2; strayAfter < LAST_OP; strayAfter++) {
+      store = new MemoryStore();
+      ArchivedHistory history = historyIn(store);
+      history.checkpoints(0).upload(new OneChunk(1), 1, 1);
+      byte[] stray = {};
+      for (long op = 1; op <= LAST_OP; op++) {
+        Entry entry = new Entry(op, 1, 1, Entry.Kind.DECISIONS, new byte[1]);
+        StreamWriter writer = new StreamWriter(history, 1);
+        writer.append(
+            op, List.of(new Run(0, List.of(entry))), List.of(new Mark(0, op, op, op, 0, 1)));
+        Vault vault = new Vault(store, KEY);
+        stray = op == 1 ? vault.get(history.stream(1).nameOf(writer.last())) : stray;
+        if (op == strayAfter) {
+          vault.put(history.stream(1).nameOf(writer.last() + 1), stray);
+        }
+      }
+      history.publish(TWO_GROUPS, LAST_OP);
+      if (prunes) {
+        Retention.prune(history, TWO_GROUPS, LAST_OP, 1);
+        assertThat(history.stream(1).has(3)).as("the segment of entry 2").isTrue();
+      }
+
+      assertThat(
+              new HistoryReader(history)
+                  .replayAvailable(new long[] {1, 0}, new long[] {LAST_OP, 0}, _ -> {}))
+          .as("a stray after entry %d", strayAfter)
+          .containsExactly(LAST_OP, 0);
+    }
   }
 
   private interface Gate {
@@ -213,7 +248,7 @@ class OverlappingPruningTest {
   }
 
   private static ArchivedHistory historyIn(ObjectStore objects) {
-    return new Archive(new Vault(objects, new ArchiveKey("k".repeat(32)))).history("0123456789ab");
+    return new Archive(new Vault(objects, KEY)).history("0123456789ab");
   }
 
   private static final class OneChunk implements StateStore.Snapshot {

@@ -108,7 +108,8 @@ public final class Retention {
       streams.put(
           node,
           new Span(
-              history.stream(node).search(kept.first(), kept.last() - 2, needed), kept.last()));
+              history.stream(node).searchPastStrays(kept.first(), kept.last() - 2, needed),
+              kept.last()));
     }
     return new Plan(
         new HistoryManifest(
@@ -142,11 +143,12 @@ public final class Retention {
   private static List<Long> fillersAfter(
       Series<StreamSegment> stream, Span pair, Predicate<StreamSegment> needed) throws IOException {
     StreamSegment last = stream.get(pair.last());
-    if (needed.test(last)) {
+    StreamSegment before = stream.get(pair.first());
+    if (needed.test(last) || needed.test(before)) {
       return List.of();
     } else if (!last.runs().isEmpty()) {
       return List.of(pair.last() + 1, pair.last() + 2);
     }
-    return stream.get(pair.first()).runs().isEmpty() ? List.of() : List.of(pair.last() + 1);
+    return before.runs().isEmpty() ? List.of() : List.of(pair.last() + 1);
   }
 }

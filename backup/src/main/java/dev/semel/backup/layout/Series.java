@@ -181,7 +181,27 @@ public final class Series<T> {
   }
 
   /**
-   * What a listing lacks is left for the next call. So is the last listed object, from which
+   * The same, though single objects may fail the test after one that passes. A search that has met
+   * such a {@linkplain StreamEnd#pastAnyStray stray} ends just after it.
+   */
+  public long searchPastStrays(long first, long last, Predicate<T> test) throws IOException {
+    long found = search(first, last, test);
+    while (found - 2 >= first && passes(found - 2, test)) {
+      found = search(first, found - 3, test);
+    }
+    return found;
+  }
+
+  private boolean passes(long number, Predicate<T> test) throws IOException {
+    try {
+      return test.test(get(number));
+    } catch (BadArchive prunedOrDamaged) {
+      return false; // Whoever needs its entries finds a gap.
+    }
+  }
+
+  /**
+   * * What a listing lacks is left for the next call. So is the last listed object, from which
    * readers find the end, unless the whole series is to go.
    */
   public void deleteBefore(long kept) throws IOException {

@@ -63,7 +63,7 @@ final class StreamMerge {
 
   private long firstWanted(int node, long first, long last) throws IOException {
     try {
-      return history.stream(node).search(first, last, this::isWanted);
+      return history.stream(node).searchPastStrays(first, last, this::isWanted);
     } catch (BadArchive fault) {
       // Pruning may have gone on. As in any search, an unwanted segment rules out all before it.
       long kept = history.keptStreams().getOrDefault(node, Span.EMPTY).first();
