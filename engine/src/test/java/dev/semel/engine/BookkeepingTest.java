@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the libraries write for themselves uses up none of an application's limits. */
 class BookkeepingTest extends QueueFixture {
@@ -37,9 +36,18 @@ class BookkeepingTest extends QueueFixture {
     assertThat(found).endsWith(true);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {64 << 10})
-  void theLargestJoinOfStepsWithLargeUndosIsUndone(int undoBytes) {
+  @Test
+  void theLargestJoinOfStepsWithLargeUndosIsUndone() {
+    assertThatAJoinIsUndone(64 << 10);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: joined-undos-outgrow-an-entry")
+  void theLargestJoinOfStepsWithTheLargestUndosIsUndone() {
+    assertThatAJoinIsUndone(256 << 10);
+  }
+
+  private void assertThatAJoinIsUndone(int undoBytes) {
     undo = call("u".repeat(undoBytes));
     group.newView();
     app.run(tx -> steps.start(tx, Collections.nCopies(32, step.with(call("hold")))));
