@@ -7,6 +7,7 @@
 | Page | Status |
 |---|---|
 | [A broken join's handlers share one run's limits](applications/broken-join-shares-one-runs-limits.md) | open |
+| [A join's undos can outgrow its one run](applications/joined-undos-outgrow-an-entry.md) | open |
 | [A primary with a wrong clock and a cut link keeps a deadline waiting](applications/primary-with-a-wrong-clock-keeps-its-group.md) | open |
 | [A removed application's flows keep their outcomes](applications/removed-applications-outcomes-stay.md) | open |
 | [A waiting timer's command runs at every tick](applications/deferred-timer-runs-every-tick.md) | open |
