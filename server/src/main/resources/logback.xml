@@ -18,9 +18,19 @@
     <neverBlock>true</neverBlock>
   </appender>
 
+  <!-- Audit lines are printable ASCII, and have a thread of their own, which drops none. -->
+  <appender name="audit" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+
   <root level="${SEMEL_LOG_LEVEL:-INFO}">
     <appender-ref ref="queued"/>
   </root>
-  <logger name="audit" level="INFO"/>
+  <logger name="audit" level="INFO" additivity="false">
+    <appender-ref ref="audit"/>
+  </logger>
   <logger name="io.netty" level="WARN"/>
 </configuration>

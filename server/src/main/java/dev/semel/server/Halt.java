@@ -37,10 +37,15 @@ public final class Halt {
     }
   }
 
-  /** Writes out the log, for a second at most, and exits. */
+  /**
+   * Writes out the log's queue, for a second at most, and exits. The audit trail has no such queue,
+   * and goes on for as long as requests are answered.
+   */
   public static void with(int exitCode) {
     try {
-      ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+      ((LoggerContext) LoggerFactory.getILoggerFactory())
+          .getLogger(Logger.ROOT_LOGGER_NAME)
+          .detachAndStopAllAppenders();
     } finally {
       Runtime.getRuntime().halt(exitCode);
     }

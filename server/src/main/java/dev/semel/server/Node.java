@@ -338,7 +338,7 @@ public final class Node implements AutoCloseable {
 
   private void serve(InetSocketAddress address, NodeOptions options) throws IOException {
     Credentials credentials = options.file().credentials();
-    Router router = new Router(tokens, servedNames);
+    Router router = new Router(tokens, servedNames, threads.blocking("audit"));
     Api api = new Api(hostAccess, credentials == null ? null : credentials.trust());
     Tracing tracing = options.startTracing();
     if (tracing != null) {

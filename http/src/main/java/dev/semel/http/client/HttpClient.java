@@ -7,7 +7,6 @@ import dev.semel.http.FieldWriter;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.PacedLoop;
-import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +43,13 @@ public final class HttpClient implements AutoCloseable {
   /** How long a request waits for one of a full pool's connections before it gets a spare one. */
   private static final long FULL_POOL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The connections that all clients of this process hold beyond their pools' sizes. */
-  private static final AtomicInteger SPARE_CONNECTIONS = new AtomicInteger();
-
   /** So many requests stay in the processor's cache until they are written. */
   private static final int MOST_TOUCHED = 256;
 
   private final EventLoop loop;
   private final Origin origin;
   private final ClientOptions options;
+  private final ConnectionShare share;
   private final Addresses addresses;
   private final Connector connector;
   private final TimeoutAlarm queueAlarm;
@@ -76,8 +72,8 @@ public final class HttpClient implements AutoCloseable {
   /** Includes every connection with room. The latest is used first, so that spare ones go idle. */
   private final ArrayDeque<ClientConnection> candidates = new ArrayDeque<>();
 
-  /** How many of {@link #SPARE_CONNECTIONS} this client holds. */
-  private int spares;
+  /** How many of {@link #share}'s connections this client holds. */
+  private int further;
 
   /** An attempt to connect may take as long as any request so far would have waited for it. */
   private int longestTimeoutMillis;
@@ -96,6 +92,11 @@ public final class HttpClient implements AutoCloseable {
 
   /** Connects on first use. Only the origin's scheme, host and port matter. */
   public HttpClient(EventLoop loop, URI origin, ClientOptions options) {
+    this(loop, origin, options, ConnectionShare.OF_PROCESS);
+  }
+
+  HttpClient(EventLoop loop, URI origin, ClientOptions options, ConnectionShare share) {
+    this.share = share;
     this.loop = loop;
     this.origin = Origin.of(origin);
     this.options = options;
@@ -304,42 +305,39 @@ public final class HttpClient implements AutoCloseable {
         Duration wait = requireNonNullElse(options.silenceTimeout, SLOW_CONNECT);
         loop.schedule(() -> onSlow(connection, wait), wait.toNanos(), TimeUnit.NANOSECONDS);
       } catch (IOException e) {
-        releaseSpares();
+        releaseFurther();
         pause();
         loop.execute(() -> onUnreachable(HttpFailure.describe(e)));
       }
     }
   }
 
-  /**
-   * Whether one more connection may be opened. A short burst waits for those that exist. Spare ones
-   * get a quarter of the file descriptors at most, since the rest of the process needs its own.
-   */
+  /** Whether one more connection may be opened. A short burst waits for those that exist. */
   private boolean reserveConnection() {
-    if (connections.size() < options.maxConnections) {
+    if (connections.isEmpty()) {
       return true;
     }
     // A retired connection stays open for as long as its slowest request.
-    boolean replacesRetired =
-        connections.stream().filter(it -> !it.isRetired()).count() < options.maxConnections;
-    if (!replacesRetired && !options.mayExceedMaxConnections) {
+    boolean isWithinSize =
+        connections.size() < options.maxConnections
+            || connections.stream().filter(it -> !it.isRetired()).count() < options.maxConnections;
+    if (!isWithinSize && !options.mayExceedMaxConnections) {
       return false;
     }
     long nowNanos = System.nanoTime();
-    if ((replacesRetired || nowNanos - queue.getFirst().sinceNanos() >= FULL_POOL_NANOS)
-        && SPARE_CONNECTIONS.get() < Transport.maxOpenFiles() / 4) {
-      SPARE_CONNECTIONS.incrementAndGet();
-      spares++;
+    if ((isWithinSize || nowNanos - queue.getFirst().sinceNanos() >= FULL_POOL_NANOS)
+        && share.take(further)) {
+      further++;
       return true;
     }
     queueAlarm.cover(nowNanos + FULL_POOL_NANOS);
     return false;
   }
 
-  private void releaseSpares() {
-    int needed = Math.max(0, connections.size() - options.maxConnections);
-    SPARE_CONNECTIONS.addAndGet(needed - spares);
-    spares = needed;
+  private void releaseFurther() {
+    int needed = Math.max(0, connections.size() - 1);
+    share.giveBack(further - needed);
+    further = needed;
   }
 
   /**
@@ -494,7 +492,7 @@ public final class HttpClient implements AutoCloseable {
     public void onClosed(ClientConnection connection, String why) {
       candidates.removeIf(connection::equals);
       connections.remove(connection);
-      releaseSpares();
+      releaseFurther();
       boolean slow = slowToConnect.remove(connection);
       boolean neverOpened = slow || connecting.remove(connection);
       boolean anotherAddress = neverOpened && !slow && addresses.onMiss(connection);

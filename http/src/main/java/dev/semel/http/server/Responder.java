@@ -14,6 +14,16 @@ public interface Responder {
     respond(response.with(name, value.toString()));
   }
 
+  /**
+   * Counts memory that the request keeps until it is answered, beside its own head and body. Call
+   * it on the request's loop. A responder that wraps another must pass it on.
+   *
+   * @return false if there is no room, in which case the request should get 429
+   */
+  default boolean hold(int bytes) {
+    return true;
+  }
+
   /** The loop on which the request arrived. */
   EventLoop loop();
 }

@@ -118,6 +118,13 @@ abstract class ServerExchange implements Responder {
     return refusal;
   }
 
+  @Override
+  public final boolean hold(int bytes) {
+    boolean fits = inHand && budget.admitMore(bytes, heldBytes + bytes, waitsLong) == null;
+    heldBytes += fits ? bytes : 0;
+    return fits;
+  }
+
   final void dispatch() {
     Arrival whole = requireNonNull(arrival);
     arrival = null;

@@ -72,6 +72,7 @@ public final class ReleaseRoutes {
             List.of("destination", "groups", ADDRESSES_CHECKED, RETRIES_OVER, WITHOUT_RECEIVERS));
     ReleaseOrder release = orderOf(parameters.get("destination"), parameters);
     List<Integer> groups = api.groups(parameters.get("groups"));
+    Api.payForParts(groups.size(), partOf(release, 0, headersOf(request)), out);
     survey
         .settled()
         .thenComposeAsync(
@@ -88,9 +89,10 @@ public final class ReleaseRoutes {
         orderOf(
             destination,
             request.parametersAmong(List.of(ADDRESSES_CHECKED, RETRIES_OVER, WITHOUT_RECEIVERS)));
+    Api.payForParts(1, partOf(release, group, headersOf(request)), out);
     CompletableFuture<HttpResponse> answer =
         request.http().headers().contains(Api.CHECKED)
-            ? send(release, group, request, out)
+            ? send(release, group, headersOf(request), out)
             : survey
                 .settled()
                 .thenComposeAsync(
@@ -102,6 +104,7 @@ public final class ReleaseRoutes {
 
   private static ReleaseOrder orderOf(
       @Nullable String destination, Map<String, String> parameters) {
+    RouteRequest.checkName("destination", destination);
     return new ReleaseOrder(
         destination,
         RouteRequest.flag(parameters, ADDRESSES_CHECKED),
@@ -120,12 +123,13 @@ public final class ReleaseRoutes {
     List<ClusterStatus.Group> seen = status.groups();
     Map<Integer, HttpResponse> answers = new ConcurrentSkipListMap<>();
     List<CompletableFuture<?>> sent = new ArrayList<>();
+    Headers headers = headersOf(request);
     for (int group : groups) {
       if (seen.get(group).primary() == null) {
         answers.put(
             group, Problem.NO_MAJORITY.response("it has no primary: " + seen.get(group).trouble()));
       } else {
-        sent.add(send(release, group, request, out).thenAccept(it -> answers.put(group, it)));
+        sent.add(send(release, group, headers, out).thenAccept(it -> answers.put(group, it)));
       }
     }
     return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
@@ -133,20 +137,23 @@ public final class ReleaseRoutes {
   }
 
   private CompletableFuture<HttpResponse> send(
-      ReleaseOrder release, int group, RouteRequest request, Responder out) {
+      ReleaseOrder release, int group, Headers headers, Responder out) {
+    GroupRequest change = new GroupRequest.Release(release.destination());
+    return api.ask(group, change, partOf(release, group, headers), out.loop());
+  }
+
+  private static Headers headersOf(RouteRequest request) {
+    return Headers.of(Api.CHECKED, ApiNames.TRUE).addAll(request.http().headers());
+  }
+
+  private static HttpRequest partOf(ReleaseOrder release, int group, Headers headers) {
     String name = release.destination();
     String target =
         "/v1/groups/"
             + group
             + (name == null ? "" : "/destinations/" + RouteRequest.encode(name))
             + "/release";
-    Headers headers = Headers.of(Api.CHECKED, ApiNames.TRUE);
-    headers.addAll(request.http().headers());
-    return api.ask(
-        group,
-        new GroupRequest.Release(name),
-        HttpRequest.post(target, headers, new byte[0]),
-        out.loop());
+    return HttpRequest.post(target, headers, new byte[0]);
   }
 
   private static HttpResponse summary(

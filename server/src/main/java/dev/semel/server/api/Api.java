@@ -105,6 +105,15 @@ public final class Api {
     return gateway.answerOf(group, request, http, loop);
   }
 
+  /**
+   * Call it on the request's loop, before asking so many groups for something like {@code part}.
+   */
+  public static void payForParts(int count, HttpRequest part, Responder out) {
+    if (!out.hold(count * Gateway.bytesOfPart(part))) {
+      throw Problem.OVERLOADED.raise(Gateway.NO_ROOM);
+    }
+  }
+
   private void routing(RouteRequest request, Responder responder) {
     responder.respond(ReplyJson.ok(gateway.routing()));
   }

@@ -1,9 +1,5 @@
 package dev.semel.server.api;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.databind.ObjectWriter;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.base.LogLimiter;
@@ -13,16 +9,17 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
 import io.netty.channel.EventLoop;
-import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Logs one line of JSON for each change, look-up and export, at the node that its caller has
- * reached. Thread-safe.
+ * reached. The line is written before the answer leaves, so no stop or crash loses it. Thread-safe.
  */
 public final class AuditTrail {
   /**
@@ -31,28 +28,67 @@ public final class AuditTrail {
    */
   static final String LOGGED = "semel-logged";
 
-  private static final Logger LOG = LoggerFactory.getLogger("audit");
+  /** Each token's further refusals in a second share one line. */
+  static final int REFUSALS_A_SECOND = 100;
 
-  /** A line is all ASCII, so no text in it can end it, or look like another. */
-  private static final ObjectWriter JSON =
-      JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build().writer();
+  /** Every valid name is shorter. It also bounds the target of a caller who lacks the right. */
+  private static final int LONGEST_TEXT = 2048;
+
+  /** About what a waiting line's objects take. */
+  private static final int LINE_BYTES = 1 << 10;
+
+  /** A larger answer does not wait behind a log that has no room. */
+  private static final int SMALL_ANSWER_BYTES = 4 << 10;
+
+  private static final int MOST_REMEMBERED_FEEDS = 1000;
 
   /** A request's line, which is written when it is answered. */
-  record Line(ObjectNode fields, Responder responder) implements Responder {
-    @Override
-    public void respond(HttpResponse response) {
-      write(response.status(), response.headers().get(ApiNames.APPLIED));
-      responder.respond(response);
+  private final class Line implements Responder {
+    private final ObjectNode fields;
+    private final Responder responder;
+    private final AtomicBoolean isAnswered = new AtomicBoolean();
+
+    Line(ObjectNode fields, Responder responder) {
+      this.fields = fields;
+      this.responder = responder;
     }
 
-    void write(int status, @Nullable String applied) {
-      ObjectNode line = fields.deepCopy().put("status", status);
-      try {
-        LOG.info(
-            "{}", JSON.writeValueAsString(applied == null ? line : line.put("applied", applied)));
-      } catch (JsonProcessingException e) {
-        throw new UncheckedIOException(e);
+    @Override
+    public void respond(HttpResponse response) {
+      if (isAnswered.getAndSet(true)) {
+        return;
       }
+      String who = fields.path("who").asText();
+      String target = fields.path("target").asText();
+      if (response.status() == 403) {
+        if (isSummedUp(who, loop())) {
+          responder.respond(response);
+          return;
+        }
+        fields.put("target", cut(target));
+      }
+      HttpResponse answer =
+          response.body().length <= SMALL_ANSWER_BYTES || log.hasRoomFor(who)
+              ? response
+              : tooLarge();
+      fields.put("status", answer.status());
+      String applied = answer.headers().get(ApiNames.APPLIED);
+      log.write(
+          who,
+          applied == null ? fields : fields.put("applied", applied),
+          LINE_BYTES + target.length() + answer.body().length,
+          () -> responder.respond(answer));
+    }
+
+    private HttpResponse tooLarge() {
+      return fields.path("method").asText().matches("GET|HEAD")
+          ? Problem.OVERLOADED.response(BEHIND)
+          : Problem.NOT_READY.response("the request was handled, but " + BEHIND, true);
+    }
+
+    @Override
+    public boolean hold(int bytes) {
+      return responder.hold(bytes);
     }
 
     @Override
@@ -61,14 +97,43 @@ public final class AuditTrail {
     }
   }
 
+  private static final String BEHIND = "this node's log is too far behind to take an audit line";
+
   private final Tokens tokens;
+  private final AuditLog log;
+
+  /** By token, the refusals in the second that began with the first of them. */
+  private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
 
   /** A reader that follows the feed asks for a page many times a second. */
   private final LogLimiter laterPages =
-      LogLimiter.perPeriod(Integer.MAX_VALUE, Duration.ofMinutes(1));
+      LogLimiter.perPeriod(MOST_REMEMBERED_FEEDS, Duration.ofMinutes(1));
 
-  AuditTrail(Tokens tokens) {
+  private int rememberedFeeds;
+
+  AuditTrail(Tokens tokens, AuditLog log) {
     this.tokens = tokens;
+    this.log = log;
+  }
+
+  private boolean isSummedUp(String who, EventLoop loop) {
+    int count = refusals.merge(who, 1, Integer::sum);
+    if (count == 1) {
+      var _ = loop.schedule(() -> sumUp(who), 1, TimeUnit.SECONDS);
+    }
+    return count > REFUSALS_A_SECOND;
+  }
+
+  private void sumUp(String who) {
+    int more = Objects.requireNonNull(refusals.remove(who)) - REFUSALS_A_SECOND;
+    if (more > 0) {
+      ObjectNode line = JsonNodeFactory.instance.objectNode().put("who", who);
+      log.write(who, line.put("status", 403).put("more", more), LINE_BYTES, () -> {});
+    }
+  }
+
+  private static String cut(String text) {
+    return text.length() <= LONGEST_TEXT ? text : text.substring(0, LONGEST_TEXT) + "...";
   }
 
   /** Adds to a request's line what its body asks for. Call it before answering. */
@@ -106,14 +171,19 @@ public final class AuditTrail {
     return new HttpRequest(request.method(), request.target(), headers, request.body());
   }
 
-  /** Returns the responder itself for a page of the feed that needs no line. */
+  /**
+   * Returns the responder itself for a page of the feed that needs no line. Raises a problem if the
+   * log has no room for one.
+   */
   Responder open(
       Access access,
       RouteRequest request,
       @Nullable String app,
       @Nullable String key,
       Responder responder) {
-    if (access == Access.FEED && isLaterPage(request, app)) {
+    if (!log.hasRoomFor(request.caller().name())) {
+      throw Problem.OVERLOADED.raise(BEHIND);
+    } else if (access == Access.FEED && isLaterPage(request, app)) {
       return responder;
     }
     ObjectNode fields =
@@ -124,9 +194,9 @@ public final class AuditTrail {
             .put("method", request.http().method())
             .put("target", request.http().target());
     if (app != null) {
-      fields.put("app", app);
+      fields.put("app", cut(app));
     }
-    return new Line(key == null ? fields : fields.put("key", key), responder);
+    return new Line(key == null ? fields : fields.put("key", cut(key)), responder);
   }
 
   private boolean isLaterPage(RouteRequest request, @Nullable String app) {
@@ -135,7 +205,14 @@ public final class AuditTrail {
       return false;
     }
     synchronized (laterPages) {
-      return !laterPages.allows(request.caller() + " " + app, System.nanoTime()) && !isFirst;
+      String feed = request.caller() + " " + (app == null ? null : cut(app));
+      boolean isNew = laterPages.allows(feed, System.nanoTime());
+      // A full limiter would allow no line, and so hide a feed.
+      if (isNew && ++rememberedFeeds == MOST_REMEMBERED_FEEDS) {
+        laterPages.reset();
+        rememberedFeeds = 0;
+      }
+      return !isNew && !isFirst;
     }
   }
 }

@@ -53,8 +53,13 @@ final class FeedRoutes {
       gateway.ask(group, read, request.http(), out);
       return;
     }
+    long addedNanos = System.nanoTime();
     pages.execute(
         () -> {
+          if (System.nanoTime() - addedNanos > Listings.LONGEST_WAIT_NANOS) {
+            out.respond(Listings.tooMany());
+            return;
+          }
           CompletableFuture<GroupReply> reply = new CompletableFuture<>();
           cluster.submit(group, read, reply::complete);
           // A host that ends over a damaged disk drops its tasks, and must not take this thread

@@ -57,6 +57,12 @@ final class Gateway {
   /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  static final String NO_ROOM =
+      "the server has no memory free for this request's work on this connection";
+
+  /** About what the objects of a request to one group take, beside its text. */
+  private static final int PART_BYTES = 1 << 10;
+
   private static final List<CharSequence> FORWARDED =
       List.of(
           HttpHeaderNames.AUTHORIZATION,
@@ -156,6 +162,11 @@ final class Gateway {
     }
 
     @Override
+    public boolean hold(int bytes) {
+      return responder.hold(bytes);
+    }
+
+    @Override
     public EventLoop loop() {
       return responder.loop();
     }
@@ -185,7 +196,8 @@ final class Gateway {
       listings.add(
           responder.loop(),
           routerOf(responder)::nanos,
-          end -> submit(group, request, http, direct, responder, end));
+          end -> submit(group, request, http, direct, responder, end),
+          () -> responder.respond(Listings.tooMany()));
     } else {
       submit(group, request, http, direct, responder, () -> {});
     }
@@ -243,7 +255,26 @@ final class Gateway {
     }
   }
 
-  /** The same, for a route that makes its own response. */
+  /** The most that a request takes which a route makes of its own accord, forwarded or not. */
+  static int bytesOfPart(HttpRequest part) {
+    return PART_BYTES + part.target().length() + forwardedBytes(part);
+  }
+
+  /** The copy that waits for the other node's socket. */
+  private static int forwardedBytes(HttpRequest http) {
+    int bytes = http.target().length() + http.body().length;
+    for (CharSequence name : FORWARDED) {
+      CharSequence value = http.headers().find(name);
+      bytes += value == null ? 0 : value.length();
+    }
+    return bytes;
+  }
+
+  static HttpResponse noRoom() {
+    return Problem.OVERLOADED.response(NO_ROOM);
+  }
+
+  /** The same, for a route that makes its own response, and has paid {@link #bytesOfPart}. */
   CompletableFuture<HttpResponse> answerOf(
       int group, GroupRequest request, HttpRequest http, EventLoop loop) {
     record Completing(CompletableFuture<HttpResponse> answer, EventLoop loop) implements Responder {
@@ -314,6 +345,10 @@ final class Gateway {
       HttpRequest http,
       Responder responder,
       long heldNanos) {
+    if (!responder.hold(forwardedBytes(http))) {
+      responder.respond(noRoom());
+      return;
+    }
     RequestRouter router = routerOf(responder);
     router.follow(routing());
     router.suggest(group, primary);

@@ -35,7 +35,7 @@ record HistoryRoutes(RecordPages pages) {
     Page page = new Page(pages.groupOf(key), RecordPages.pathOf(app, key) + "/records", lines);
     String why = app + " keeps no history of this key";
     pages
-        .read(List.of(page), all -> describe(all.getFirst()), request, out)
+        .read(1, _ -> page, all -> describe(all.getFirst()), request, out)
         .thenComposeAsync(
             answer ->
                 answer.status() != 200 || !ReplyJson.read(answer.body()).path("runs").isEmpty()

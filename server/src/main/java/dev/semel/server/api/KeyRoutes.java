@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.base.KeyGroups;
 import dev.semel.format.AppKey;
 import dev.semel.format.message.MessageState;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
 import dev.semel.primary.request.GroupRequest;
@@ -16,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * All that the cluster has of one key. Each part is a read of its own, which also has its own
@@ -30,7 +28,11 @@ record KeyRoutes(Gateway gateway) {
   private static final int MOST_WAITING = 100;
 
   /** The list of this name in a route's answer. */
-  private record Part(String name, GroupRequest request, String target) {}
+  private record Section(String name, GroupRequest request, String target) {
+    Parts.Part in(int group) {
+      return new Parts.Part(group, request, target);
+    }
+  }
 
   void addTo(Router router) {
     router.add("GET", PATH, Access.SHOW, this::show);
@@ -58,7 +60,7 @@ record KeyRoutes(Gateway gateway) {
         RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));
   }
 
-  private static List<Part> partsOf(RouteRequest request, int group) {
+  private static List<Section> partsOf(RouteRequest request, int group) {
     GroupRequest.ListRecords records = records(request);
     AppKey key = records.key();
     String inGroup = "/v1/groups/" + group;
@@ -69,22 +71,23 @@ record KeyRoutes(Gateway gateway) {
             + RouteRequest.encode(key.key())
             + "&limit="
             + MOST_WAITING;
-    List<Part> parts = new ArrayList<>();
+    List<Section> parts = new ArrayList<>();
     parts.add(
-        new Part("records", records, request.http().target().replaceFirst("[?]|$", "/records$0")));
+        new Section(
+            "records", records, request.http().target().replaceFirst("[?]|$", "/records$0")));
     parts.add(
-        new Part(
+        new Section(
             "effects",
             new GroupRequest.ListEffects(null, key, false, null, MOST_WAITING),
             inGroup + "/effects" + ofKey));
     parts.add(
-        new Part(
+        new Section(
             "timers",
             new GroupRequest.ListTimers(key, false, null, MOST_WAITING),
             inGroup + "/timers" + ofKey));
     for (MessageState state : MessageState.values()) {
       parts.add(
-          new Part(
+          new Section(
               "messages",
               new GroupRequest.ListMessages(state, key, null, MOST_WAITING),
               inGroup + "/messages" + ofKey + "&state=" + state.label()));
@@ -94,32 +97,22 @@ record KeyRoutes(Gateway gateway) {
 
   private void show(RouteRequest request, Responder out) {
     int group = groupOf(request);
-    List<Part> parts = partsOf(request, group);
-    List<CompletableFuture<HttpResponse>> asked =
-        parts.stream()
-            .map(
-                it ->
-                    gateway.answerOf(
-                        group,
-                        it.request,
-                        HttpRequest.get(it.target, request.http().headers()),
-                        out.loop()))
-            .toList();
+    List<Section> parts = partsOf(request, group);
     ObjectNode whole =
         ReplyJson.JSON
             .createObjectNode()
             .put("app", request.variable(0))
             .put("key", request.variable(1))
             .put("group", group);
-    CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(
-            _ -> join(whole, parts, asked.stream().map(CompletableFuture::join).toList()))
+    Parts.read(gateway, parts.size(), it -> parts.get(it).in(group), request, out)
+        .thenApplyAsync(answers -> join(whole, parts, answers))
         .whenComplete(Problem.answering(out));
   }
 
-  private static HttpResponse join(ObjectNode whole, List<Part> parts, List<HttpResponse> answers) {
+  private static HttpResponse join(
+      ObjectNode whole, List<Section> parts, List<HttpResponse> answers) {
     Set<String> more = new LinkedHashSet<>();
-    for (int i = 0; i < parts.size(); i++) {
+    for (int i = 0; i < answers.size(); i++) {
       if (answers.get(i).status() != 200) {
         return answers.get(i);
       }

@@ -18,8 +18,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys in a state, oldest first, merged from every group's own list. */
@@ -66,12 +66,11 @@ record ListRoutes(RecordPages pages) {
         new GroupRequest.ListRecords(
             AppKey.ofLists(app), prefix, after == null ? null : prefix + after, eachLimit);
     String path = "/v1/lists/" + RouteRequest.encode(app) + "/groups/";
-    List<Page> parts =
-        IntStream.range(0, groups).mapToObj(it -> new Page(it, path + it, entries)).toList();
+    IntFunction<Page> parts = group -> new Page(group, path + group, entries);
     pages
         .refusalOf(ANY_KEY, it -> whyNot(app, state, it.path("lists")), request, out)
         .thenCombine(
-            pages.read(parts, all -> merge(all, prefix, limit, latestMillis), request, out),
+            pages.read(groups, parts, all -> merge(all, prefix, limit, latestMillis), request, out),
             (refusal, page) -> refusal == null ? page : refusal)
         .whenComplete(Problem.answering(out));
   }

@@ -1,8 +1,9 @@
 package dev.semel.server.api;
 
+import dev.semel.http.HttpResponse;
 import dev.semel.primary.request.GroupRequest;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -20,10 +21,17 @@ final class Listings {
   /** A host that ends over a damaged disk drops its tasks, and must not take their turns along. */
   static final long LONGEST_TURN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private record Listing(Executor loop, Consumer<Runnable> start) {}
+  /**
+   * A read that has waited this long for its turn is refused. The server stops counting a request
+   * some time after its caller has left, so no queue may keep one for ever.
+   */
+  static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Listing(
+      Executor loop, Consumer<Runnable> start, Runnable refuse, long addedNanos) {}
 
   private final Queue<Listing> waiting = new ArrayDeque<>();
-  private final Map<Listing, Long> startedNanos = new HashMap<>();
+  private final Map<Listing, Long> startedNanos = new IdentityHashMap<>();
 
   static boolean include(GroupRequest request) {
     return request instanceof GroupRequest.ListMessages
@@ -32,9 +40,17 @@ final class Listings {
         || request instanceof GroupRequest.ListRecords;
   }
 
-  /** Runs {@code start} on the loop in its turn, with what it must call to end that turn. */
-  synchronized void add(Executor loop, LongSupplier nanos, Consumer<Runnable> start) {
-    waiting.add(new Listing(loop, start));
+  static HttpResponse tooMany() {
+    return Problem.OVERLOADED.response("too many reads of this kind wait at this node");
+  }
+
+  /**
+   * Runs {@code start} on the loop in its turn, with what it must call to end that turn, or else
+   * {@code refuse}.
+   */
+  synchronized void add(
+      Executor loop, LongSupplier nanos, Consumer<Runnable> start, Runnable refuse) {
+    waiting.add(new Listing(loop, start, refuse, nanos.getAsLong()));
     startMore(nanos);
   }
 
@@ -46,6 +62,10 @@ final class Listings {
   private void startMore(LongSupplier nanos) {
     long nowNanos = nanos.getAsLong();
     startedNanos.values().removeIf(since -> nowNanos - since > LONGEST_TURN_NANOS);
+    while (!waiting.isEmpty() && nowNanos - waiting.element().addedNanos > LONGEST_WAIT_NANOS) {
+      Listing late = waiting.remove();
+      late.loop.execute(late.refuse);
+    }
     while (startedNanos.size() < AT_ONCE && !waiting.isEmpty()) {
       Listing next = waiting.remove();
       startedNanos.put(next, nowNanos);

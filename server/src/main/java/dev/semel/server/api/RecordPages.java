@@ -3,7 +3,6 @@ package dev.semel.server.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.api.ReservedNames;
 import dev.semel.base.KeyGroups;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
 import dev.semel.primary.request.GroupRequest;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +24,16 @@ record RecordPages(Gateway gateway) {
 
   /** A page, and the path at which another node serves it. */
   record Page(int group, String path, GroupRequest.ListRecords read) {
-    private String target() {
+    private Parts.Part asPart() {
       String after = read.after();
-      return "%s?limit=%d&prefix=%s%s"
-          .formatted(
-              path,
-              read.limit(),
-              RouteRequest.encode(read.prefix()),
-              after == null ? "" : "&after=" + RouteRequest.encode(after));
+      String target =
+          "%s?limit=%d&prefix=%s%s"
+              .formatted(
+                  path,
+                  read.limit(),
+                  RouteRequest.encode(read.prefix()),
+                  after == null ? "" : "&after=" + RouteRequest.encode(after));
+      return new Parts.Part(group, read, target);
     }
   }
 
@@ -63,14 +65,13 @@ record RecordPages(Gateway gateway) {
 
   /** The function runs off the loops, and only if every page was read. */
   CompletableFuture<HttpResponse> read(
-      List<Page> pages,
+      int count,
+      IntFunction<Page> pages,
       Function<List<JsonNode>, JsonNode> join,
       RouteRequest request,
       Responder out) {
-    List<CompletableFuture<HttpResponse>> asked =
-        pages.stream().map(it -> ask(it.group, it.read, it.target(), request, out)).toList();
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(_ -> joined(asked.stream().map(CompletableFuture::join).toList(), join));
+    return Parts.read(gateway, count, it -> pages.apply(it).asPart(), request, out)
+        .thenApplyAsync(answers -> joined(answers, join));
   }
 
   /**
@@ -86,7 +87,9 @@ record RecordPages(Gateway gateway) {
       RouteRequest request,
       Responder out) {
     String target = pathOf(request.variable(0), key) + "/tracking";
-    return ask(groupOf(key), queryOf(key, request), target, request, out)
+    Parts.Part query = new Parts.Part(groupOf(key), queryOf(key, request), target);
+    return Parts.read(gateway, 1, _ -> query, request, out)
+        .thenApply(List::getFirst)
         .thenApply(
             answer -> {
               JsonNode body = ReplyJson.read(answer.body());
@@ -102,12 +105,6 @@ record RecordPages(Gateway gateway) {
 
   private static GroupRequest queryOf(String key, RouteRequest request) {
     return new GroupRequest.Query(request.variable(0), key, ReservedNames.TRACKING, Map.of());
-  }
-
-  private CompletableFuture<HttpResponse> ask(
-      int group, GroupRequest read, String target, RouteRequest request, Responder out) {
-    return gateway.answerOf(
-        group, read, HttpRequest.get(target, request.http().headers()), out.loop());
   }
 
   private static HttpResponse joined(

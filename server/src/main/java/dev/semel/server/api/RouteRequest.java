@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that matched a route.
@@ -18,6 +19,31 @@ import java.util.function.Supplier;
  * @param variables the decoded segments that stand where the route's path has braces, in order
  */
 public record RouteRequest(HttpRequest http, List<String> variables, Caller caller) {
+  /** That of a key, which no other name in a path may pass either. */
+  private static final int LONGEST_NAME = 1024;
+
+  /** About what one parameter takes once it is parsed. */
+  private static final int ITEM_BYTES = 128;
+
+  /** A shorter target's parsed form fits in what the server counts for every request. */
+  private static final int SHORT_TARGET = 256;
+
+  public static void checkName(String kind, @Nullable String name) {
+    if (name != null
+        && name.length() > LONGEST_NAME
+        && name.codePointCount(0, name.length()) > LONGEST_NAME) {
+      throw Problem.MALFORMED.raise("a " + kind + " has 1 to " + LONGEST_NAME + " characters");
+    }
+  }
+
+  /** What the decoded variables and parameters take, beside the target itself. */
+  int parsedBytes() {
+    String target = http.target();
+    return target.length() <= SHORT_TARGET
+        ? 0
+        : 2 * target.length() + ITEM_BYTES * (int) target.chars().filter(it -> it == '&').count();
+  }
+
   public String variable(int index) {
     return variables.get(index);
   }

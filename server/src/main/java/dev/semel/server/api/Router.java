@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, checks the caller's rights, and turns errors into problem documents. */
@@ -59,9 +60,14 @@ public final class Router implements HttpHandler {
 
   /** With no tokens, a request may use only these names, beside addresses and local names. */
   public Router(Tokens tokens, List<String> hostNames) {
+    this(tokens, hostNames, Runnable::run);
+  }
+
+  /** {@code auditWriter} writes the audit lines, and may have to wait for the log's reader. */
+  public Router(Tokens tokens, List<String> hostNames, Executor auditWriter) {
     this.hostNames = new HostNames(hostNames);
     this.tokens = tokens;
-    this.audit = new AuditTrail(tokens);
+    this.audit = new AuditTrail(tokens, new AuditLog(auditWriter, System::nanoTime));
   }
 
   /**
@@ -178,6 +184,16 @@ public final class Router implements HttpHandler {
                 ? "the %s token lacks the right \"%s\"; use one that has it, such as the operator token"
                     .formatted(caller, new Caller.Right(route.access, app, handler))
                 : "this needs %s, not the %s token".formatted(route.access.word, caller));
+      }
+    }
+    // Only a long target can hold a name that is too long.
+    int parsedBytes = request.parsedBytes();
+    if (parsedBytes > 0) {
+      RouteRequest.checkName("key", route.keyOf(request));
+      RouteRequest.checkName("name", route.appOf(request));
+      request.variables().forEach(it -> RouteRequest.checkName("name", it));
+      if (!responder.hold(parsedBytes)) {
+        throw Problem.OVERLOADED.raise(Gateway.NO_ROOM);
       }
     }
     route.handler.handle(request, responder);

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bodies of the replies that have begun to arrive on one event loop. Every call in flight may
- * be halfway through a large one, so those beyond a fixed amount of memory arrive in the spool.
+ * be halfway through a large one, so those beyond a fixed amount of memory arrive in the spool. One
+ * that finds no room there or in the spool's overflow is lost, as if it had timed out.
  */
 final class ArrivingBodies {
   private static final long MOST_MEMORY_BYTES = 16 << 20;
@@ -68,6 +69,7 @@ final class ArrivingBodies {
   final class Arriving extends Body {
     private @Nullable SpoolFile start;
     private int spooledBytes;
+    private int overflowBytes;
     private boolean lost;
 
     @Override
@@ -79,9 +81,25 @@ final class ArrivingBodies {
         if (start.append(peek())) {
           spooledBytes += super.take().length;
         }
+        lost |= !setOverflow(capacity()) && capacity() > 0;
       }
       memoryBytes += capacity();
-      return whole;
+      if (lost) {
+        discard();
+      }
+      return whole && !lost;
+    }
+
+    private boolean setOverflow(int bytes) {
+      int more = bytes - overflowBytes;
+      overflowBytes = bytes;
+      return more == 0 || spool.countOverflow(more);
+    }
+
+    private byte[] takeFromMemory() {
+      memoryBytes -= capacity();
+      setOverflow(0);
+      return super.take();
     }
 
     @Override
@@ -91,9 +109,8 @@ final class ArrivingBodies {
 
     @Override
     public byte[] take() {
-      memoryBytes -= capacity();
-      byte[] rest = super.take();
-      if (start == null || spooledBytes == 0) {
+      byte[] rest = takeFromMemory();
+      if (lost || start == null || spooledBytes == 0) {
         return rest;
       }
       byte[] first = start.take();
@@ -106,14 +123,14 @@ final class ArrivingBodies {
       return whole;
     }
 
-    /** Whether {@link #take} could not read the start back, and so gave nothing. */
+    /** Whether it found no room, or {@link #take} could not read the start back. */
     boolean isLost() {
       return lost;
     }
 
     /** Frees what has come of a reply that will not end. */
     void discard() {
-      memoryBytes -= capacity();
+      takeFromMemory();
       if (start != null) {
         start.discard();
       }

@@ -143,7 +143,7 @@ class EffectExchange extends Exchange {
 
   @Override
   public void onResponse(HttpResponse response) {
-    if (head.bodies.mayUnpack() || !ContentCoding.isEncoded(response)) {
+    if (isLost() || head.bodies.mayUnpack() || !ContentCoding.isEncoded(response)) {
       pass(response);
       return;
     }
@@ -159,8 +159,12 @@ class EffectExchange extends Exchange {
         });
   }
 
+  private boolean isLost() {
+    return reply != null && reply.isLost();
+  }
+
   private void pass(HttpResponse response) {
-    if (reply != null && reply.isLost()) {
+    if (isLost()) {
       listener.accept(sequence, SpoolFile.LOST);
       return;
     }

@@ -14,9 +14,22 @@ public final class Spool {
   private final File folder;
   private final AtomicLong lastNumber = new AtomicLong();
 
+  /** What is left of the memory for arriving replies that the folder has no room for. */
+  private final AtomicLong overflowRoomBytes;
+
   /** By the first call the folder must exist, and be this process's alone. */
   public Spool(Path folder) {
+    this(folder, Runtime.getRuntime().maxMemory() / 16);
+  }
+
+  Spool(Path folder, long overflowBytes) {
     this.folder = folder.toFile();
+    this.overflowRoomBytes = new AtomicLong(overflowBytes);
+  }
+
+  /** Counts bytes that stay in memory instead, or have left it, and says whether all still fit. */
+  boolean countOverflow(long bytes) {
+    return overflowRoomBytes.addAndGet(-bytes) >= 0;
   }
 
   SpoolFile newFile() {

@@ -3,6 +3,7 @@ package dev.semel.server.monitor;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.primary.report.Counters;
+import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.ClusterSurvey;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.api.Access;
@@ -22,8 +23,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /metrics}, and the files of the status page. */
 public final class Monitor {
@@ -32,8 +35,12 @@ public final class Monitor {
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
           + " img-src data:; form-action 'none'; frame-ancestors 'none'";
 
+  private record Summary(
+      CompletableFuture<ClusterStatus> survey, CompletableFuture<HttpResponse> response) {}
+
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Executor background;
+  private @Nullable Summary latest;
 
   /** Metrics are gathered on {@code background}, so that a scrape delays no command. */
   public Monitor(
@@ -56,13 +63,7 @@ public final class Monitor {
         "GET",
         "/v1/cluster/status",
         Access.MONITOR,
-        (_, out) ->
-            survey
-                .next()
-                .thenApplyAsync(
-                    status -> HttpResponse.json(200, StatusJson.write(ClusterSummary.of(status))),
-                    background)
-                .whenComplete(Problem.answering(out)));
+        (_, out) -> summaryOf(survey.next()).whenComplete(Problem.answering(out)));
     router.add("GET", "/metrics", Access.MONITOR, new SharedResponse(background, this::scrape));
     // The files hold no data: the page fetches that with the token that its reader gives.
     serve(router, "/", "status.html", "text/html");
@@ -71,6 +72,20 @@ public final class Monitor {
       serve(router, "/" + script, script, "text/javascript");
     }
     return new RequestMetrics(router, registry);
+  }
+
+  /** Requests that share a survey share its document too. */
+  private synchronized CompletableFuture<HttpResponse> summaryOf(
+      CompletableFuture<ClusterStatus> survey) {
+    if (latest == null || !latest.survey.equals(survey)) {
+      latest =
+          new Summary(
+              survey,
+              survey.thenApplyAsync(
+                  status -> HttpResponse.json(200, StatusJson.write(ClusterSummary.of(status))),
+                  background));
+    }
+    return latest.response;
   }
 
   private HttpResponse scrape() {

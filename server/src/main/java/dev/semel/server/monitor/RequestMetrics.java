@@ -90,6 +90,11 @@ final class RequestMetrics implements HttpHandler {
     }
 
     @Override
+    public boolean hold(int bytes) {
+      return responder.hold(bytes);
+    }
+
+    @Override
     public EventLoop loop() {
       return responder.loop();
     }

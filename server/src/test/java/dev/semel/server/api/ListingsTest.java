@@ -10,6 +10,7 @@ class ListingsTest {
   private final Listings listings = new Listings();
   private final List<Runnable> started = new ArrayList<>();
   private long nanos;
+  private int refused;
 
   @Test
   void onlyAFewRunAtOnceAndEachGetsItsTurn() {
@@ -29,9 +30,19 @@ class ListingsTest {
     assertThat(started).hasSize(2 * Listings.AT_ONCE);
   }
 
+  @Test
+  void thoseThatHaveWaitedTooLongAreRefused() {
+    add(100);
+    nanos += Listings.LONGEST_WAIT_NANOS + 1;
+    started.getFirst().run();
+
+    assertThat(refused).isEqualTo(100 - Listings.AT_ONCE);
+    assertThat(started).hasSize(Listings.AT_ONCE);
+  }
+
   private void add(int count) {
     for (int i = 0; i < count; i++) {
-      listings.add(Runnable::run, () -> nanos, started::add);
+      listings.add(Runnable::run, () -> nanos, started::add, () -> refused++);
     }
   }
 }

@@ -71,16 +71,34 @@ class ArrivingBodiesTest {
   void failedRepliesGiveTheirMemoryAndFilesBack() {
     ArrivingBodies bodies = new ArrivingBodies(new Spool(folder), Runnable::run);
     List<Arriving> failed = receive(bodies);
+    int firstBytes = memoryOf(failed);
     failed.forEach(Arriving::discard);
 
     assertThat(folder).isEmptyDirectory();
-    assertThat(memoryOf(receive(bodies))).isEqualTo(memoryOf(failed));
+    assertThat(memoryOf(receive(bodies))).isEqualTo(firstBytes);
   }
 
   @Test
   void theyStayInMemoryIfTheSpoolTakesNothing() {
     assertAllAreWhole(
         receive(new ArrivingBodies(new Spool(folder.resolve("absent")), Runnable::run)));
+  }
+
+  @Test
+  void thoseThatFitNeitherInMemoryNorInTheSpoolAreLostAndTheRestEndWhole() {
+    ArrivingBodies bodies =
+        new ArrivingBodies(new Spool(folder.resolve("absent"), 4 << 20), Runnable::run);
+    List<Arriving> replies = receive(bodies);
+    long lost = replies.stream().filter(Arriving::isLost).count();
+
+    assertThat(memoryOf(replies)).isLessThan(21 << 20);
+    assertThat(lost).isBetween(1L, REPLIES - 100L);
+    for (int n = 0; n < REPLIES; n++) {
+      Arriving reply = replies.get(n);
+      assertThat(reply.take())
+          .isEqualTo(Arrays.copyOfRange(noise, n, reply.isLost() ? n : n + REPLY_BYTES));
+    }
+    assertThat(receive(bodies)).filteredOn(Arriving::isLost).hasSize((int) lost);
   }
 
   @Test
