@@ -75,9 +75,10 @@ public final class Monitor {
   }
 
   /** Requests that share a survey share its document too. */
+  @SuppressWarnings("ReferenceEquality")
   private synchronized CompletableFuture<HttpResponse> summaryOf(
       CompletableFuture<ClusterStatus> survey) {
-    if (latest == null || !latest.survey.equals(survey)) {
+    if (latest == null || latest.survey != survey) {
       latest =
           new Summary(
               survey,
