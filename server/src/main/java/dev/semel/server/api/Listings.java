@@ -4,7 +4,6 @@ import dev.semel.http.HttpResponse;
 import dev.semel.primary.request.GroupRequest;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +30,7 @@ final class Listings {
       Executor loop, Consumer<Runnable> start, Runnable refuse, long addedNanos) {}
 
   private final Queue<Listing> waiting = new ArrayDeque<>();
-  private final Map<Listing, Long> startedNanos = new IdentityHashMap<>();
+  private final IdentityHashMap<Listing, Long> startedNanos = new IdentityHashMap<>();
 
   static boolean include(GroupRequest request) {
     return request instanceof GroupRequest.ListMessages
