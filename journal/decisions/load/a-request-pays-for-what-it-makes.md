@@ -1,5 +1,7 @@
 # A request pays for what it makes
 
+Status: in force.
+
 The server counted a request's head and body against its connection. Floods showed three things that it did not count: parts for each group (up to 192 copies of a cursor), forwarded heads (90 KB from 30 KB), and audit lines (290 KB from 32 KiB). Each ended a node or a shared connection.
 
 ## Parts
