@@ -200,6 +200,7 @@
 | [An export failed if its first node was in no cluster yet](cluster/export-fails-on-a-blank-first-node.md) | fixed |
 | [An intermediate certificate expired unannounced](cluster/intermediate-expires-unannounced.md) | fixed |
 | [An unreadable secret refused every webhook](cluster/unreadable-secret-refuses-every-webhook.md) | fixed |
+| [Answered requests lacked their audit lines](cluster/answered-requests-lack-audit-lines.md) | fixed |
 | [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
 | [Commands said "no such path" during an upgrade](cluster/no-such-path-at-an-earlier-release.md) | fixed |
 | [Every user of a machine could read a node's data](cluster/data-folder-is-open-to-all.md) | fixed |
@@ -398,6 +399,7 @@
 | [Kept refusals counted towards the quota after a fail-over](effects/kept-refusals-fill-the-quota.md) | fixed |
 | [Keyed answers crowded out at-most-once answers at a hand-over](effects/keyed-answers-crowd-out-at-most-once.md) | fixed |
 | [Large pending outcomes that failed slowly stopped their destination's calls](effects/large-pending-outcomes-stop-calls.md) | fixed |
+| [Large replies ended a node whose spool was full](effects/large-replies-beside-a-full-spool.md) | fixed |
 | [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
 | [Many cancelled calls with chosen keys were never withdrawn](effects/spilled-withdrawals-never-end.md) | fixed |
 | [Many deadlines in a backlog stopped a group](effects/many-deadlines-stop-a-group.md) | fixed |
@@ -472,6 +474,7 @@
 | [Short cores refuse requests before they are full](load/short-cores-refuse-requests.md) | open |
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |
+| [A burst of listings stopped a node](load/listings-stop-a-node.md) | fixed |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
 | [A cluster collapsed just beyond its room for key maps](load/beyond-the-room-for-maps.md) | fixed |
 | [A cold cluster refuses requests while its load climbs](load/cold-start-refuses-requests.md) | fixed |
@@ -482,6 +485,7 @@
 | [Large replies to messages exhausted the heap](load/large-replies-to-messages-exhaust-the-heap.md) | fixed |
 | [Listings at a node that lost its majority waited 30 s](load/listings-are-refused-late.md) | fixed |
 | [Many look-ups of keys at once exhausted a primary's heap](load/key-lookups-exhaust-the-heap.md) | fixed |
+| [Refused look-ups stopped a node](load/refused-look-ups-stop-a-node.md) | fixed |
 | [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | fixed |
 
 ## Network
@@ -501,6 +505,7 @@
 | [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | fixed |
 | [A gzip body whose checksum failed passed as whole](network/bad-gzip-passes-as-whole.md) | fixed |
 | [A hand-over ended a wait with 202 before its timeout](network/hand-over-ends-waits-early.md) | fixed |
+| [A long look-up broke other clients' commands](network/long-look-up-breaks-forwarding.md) | fixed |
 | [A node that refused a new authority could no longer forward](network/refused-authority-stops-forwarding.md) | fixed |
 | [A node with no majority took over a second to refuse](network/slow-refusal.md) | fixed |
 | [A node without a majority took 3 s to refuse](network/minority-node-refuses-after-3-s.md) | fixed |
@@ -520,6 +525,7 @@
 | [One long URL stopped a node's forwarding](network/long-url-locks-out-forwarding.md) | fixed |
 | [One long key failed other users' calls](network/long-key-stalls-the-client.md) | fixed |
 | [Short deadlines locked the Java client out of a healthy node](network/short-deadlines-lock-out-the-client.md) | fixed |
+| [Slow providers used up the file descriptors](network/slow-providers-use-up-the-descriptors.md) | fixed |
 | [Stream resets and unfinished heads cost a client nothing](network/resets-and-unfinished-heads-are-free.md) | fixed |
 | [TLS close_notify was ignored](network/tls-close-is-not-heard.md) | fixed |
 | [The HTTP/2 server took any header name](network/http2-header-names-unchecked.md) | fixed |

@@ -117,6 +117,7 @@
 |---|---|
 | [A flood must not starve health checks](load/floods.md) | in force |
 | [A loop for replication](load/a-loop-for-replication.md) | in force |
+| [A request pays for what it makes](load/a-request-pays-for-what-it-makes.md) | in force |
 | [Admit as fast as owed work is done](load/admission-by-payment.md) | in force |
 | [Admitting a decision by its source and net change](load/admitting-by-net-change.md) | in force |
 | [Compiling less](load/compiling-less.md) | in force |
