@@ -8,7 +8,7 @@ Status: in force.
 |---|---|
 | Sequential code that is replayed | Rejected before: new code could no longer take over an open flow. |
 | More helpers on `Saga` | Each saves a line or two, and the handlers stay. |
-| A list of stages, each with a state, an effect and an undo | Chosen. A key's place is its state, so nothing is replayed, and a deployment may add stages. |
+| A list of stages, each with a state, an effect and an undo | Chosen. A key's place is its state, so nothing is replayed, and a deployment may add stages. The state alone proved too little, so [a key also stores its past](workflow-reads-its-past.md). |
 
 `Market.java` has 81 formatted lines, with its imports, the stock, the history, the lists and the events. The order itself is 11 of them. The flow of 146 lines had no history, lists or events; its source is lost, so its scope is known only from its description. The TypeScript twin has 60 lines before its checks of inputs.
 
