@@ -19,7 +19,9 @@
 | [Nodes that refuse their jars do not see a dropped handler](applications/refused-jars-hide-a-dropped-handler.md) | open |
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
+| [A TypeScript workflow forgot an answer in text](applications/workflow-forgets-an-answer-in-text.md) | fixed |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
+| [A cancellation forgot an early delivery](applications/cancel-forgets-an-early-delivery.md) | fixed |
 | [A changed schedule applied to times that had passed](applications/changed-schedule-applies-to-the-past.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -41,6 +43,7 @@
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A jar's error showed a secret in the status and the log](applications/jars-error-quotes-a-secret.md) | fixed |
 | [A join of steps with large undos never ended](applications/saga-join-with-large-undos-never-ends.md) | fixed |
+| [A kept answer or value stopped its flow](applications/kept-answer-or-value-stops-its-flow.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A list kept a key whose state had expired](applications/list-keeps-an-expired-state.md) | fixed |
 | [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
@@ -79,9 +82,11 @@
 | [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
+| [A stage that the code lacked was taken for the end](applications/missing-stage-is-taken-for-the-end.md) | fixed |
 | [A standstill went unnoticed if the member that died was a little slow](applications/skewed-absence-pays-twice.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
 | [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
+| [A swapped stage ran twice, or never](applications/swapped-stage-runs-twice-or-never.md) | fixed |
 | [A timer that waited for a slow clock lost its records](applications/slow-clock-expires-a-timers-records.md) | fixed |
 | [A wait for a subclass of ReentrantLock halted its node](applications/wait-for-a-subclassed-lock-halts.md) | fixed |
 | [A webhook's deleted secret stayed accepted](applications/deleted-webhook-secret-stays-accepted.md) | fixed |
@@ -89,6 +94,8 @@
 | [A worker's emoji counted threefold, and its oversized answer passed for an outage](applications/workers-sizes-are-misjudged.md) | fixed |
 | [A worker's query of a busy key got 413](applications/worker-query-of-a-busy-key-gets-413.md) | fixed |
 | [A worker's restart reordered a key's timers](applications/worker-restart-reorders-timers.md) | fixed |
+| [A workflow paid or undid another item](applications/workflow-pays-or-undoes-another-item.md) | fixed |
+| [A workflow's failure outlived its stage](applications/workflows-failure-outlives-its-stage.md) | fixed |
 | [A wrong clock refused webhooks](applications/wrong-clock-refuses-webhooks.md) | fixed |
 | [After a purge, a list had the name of an expired record](applications/purge-lists-an-expired-name.md) | fixed |
 | [After a purge, a repeated event was called taken](applications/repeated-event-is-called-taken.md) | fixed |
@@ -99,6 +106,7 @@
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
 | [An export cut records from a file with CRLF](applications/export-cuts-records-from-a-file-with-crlf.md) | fixed |
+| [An order that its listener had cancelled was charged](applications/order-cancelled-by-its-listener-is-charged.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
 | [An undo's input lost its time zone](applications/undo-message-arrives-changed.md) | fixed |
 | [An upgrade put a literal secret into the log and the archive](applications/upgrade-logs-a-literal-secret.md) | fixed |
@@ -108,6 +116,7 @@
 | [Beside a paused node, ignored events shut out those with a route](applications/hanging-peer-starves-routed-events.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
+| [Each undo of a stage read the first item's answer](applications/each-undo-reads-the-first-answer.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
 | [Many spent undos stopped a saga](applications/many-spent-undos-stop-a-saga.md) | fixed |
 | [One clock that jumps ahead hides the time for a second](applications/jumping-clock-hides-the-time.md) | fixed |

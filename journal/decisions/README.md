@@ -10,6 +10,7 @@
 | [A flow is declared as stages](applications/workflows.md) | in force |
 | [A purged key's calls and messages are marked in their own rows](applications/marking-orphans.md) | in force |
 | [A timer that cannot run yet waits in its place](applications/deferring-timers.md) | in force |
+| [A workflow reads its past, and never recomputes it](applications/workflow-reads-its-past.md) | in force |
 | [Handlers in a worker](applications/workers.md) | in force |
 | [Histories and lists as records of the application](applications/histories-and-lists.md) | in force |
 | [Lanes for a worker's runs](applications/lanes-for-a-worker.md) | in force |
