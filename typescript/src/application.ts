@@ -153,6 +153,8 @@ export class Application {
       sequence.advance(tx);
       return handler(tx, outcome);
     });
+    this.internal(`${sequence.name}/pass`, { input: () => null }, () => true);
+    this.outcome(`${sequence.name}/passed`, (tx) => sequence.advance(tx));
     return sequence;
   }
 

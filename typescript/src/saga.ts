@@ -1,8 +1,9 @@
 import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
 import { failuresFirst, joinedIn, succeeded } from "./join.js";
+import { UndoNames } from "./once-marks.js";
 import type { Call, JoinedOutcome, Message, Outcome, Records, Transaction } from "./transaction.js";
-import { emit, isSpent, type Stored, stored, type Waiting } from "./waiting.js";
+import { emit, isSpent, onceOf, type Stored, stored, type Waiting } from "./waiting.js";
 
 type OutcomeHandler = (tx: Transaction, outcome: Outcome) => unknown;
 
@@ -56,6 +57,7 @@ interface Answered {
 export class Saga {
   /** That of its record, of its open calls, and of its undos' outcome handler. */
   readonly #name: string;
+  readonly #undoNames: UndoNames;
   readonly #steps = new Map<
     string,
     { undo: (tx: Transaction, success: Outcome) => Waiting; handler: OutcomeHandler }
@@ -69,6 +71,7 @@ export class Saga {
   ) {
     if (label.includes("/")) throw new TypeError(`the name of the saga ${label} has a /`);
     this.#name = `~saga/${label}`;
+    this.#undoNames = new UndoNames(label);
     declare(this.#name, (tx, { state, context }) => {
       const it = this.#progressOf(tx);
       const refused = state === "succeeded" ? it.refused : [...it.refused, context];
@@ -162,6 +165,7 @@ export class Saga {
   commit(tx: Transaction): void {
     const it = this.#goingForward(tx);
     for (let number = 0; number < it.done; number++) tx.delete(`${this.#name}/${number}`);
+    if (it.done > 0) this.#undoNames.clear(tx);
     this.#save(tx, { ...it, done: 0 });
   }
 
@@ -179,7 +183,9 @@ export class Saga {
   #count(tx: Transaction, it: Progress, { step, origin, outcome }: Answered): Progress {
     if (outcome.state !== "succeeded") return { ...it, open: stillOpen(it) };
     const undo = { ...immediate(this.#stepNamed(step).undo(tx, outcome)), context: step };
-    tx.put(`${this.#name}/${it.done}`, stored(tx, undo, this.#name, origin));
+    const record = stored(tx, undo, this.#name, origin);
+    tx.put(`${this.#name}/${it.done}`, record);
+    this.#undoNames.push(tx, onceOf(record));
     return { ...it, open: stillOpen(it), done: it.done + 1 };
   }
 
@@ -213,6 +219,7 @@ export class Saga {
       const record = tx.get<Stored>(last);
       if (record === undefined) throw new Error(`the record ${last} is missing`);
       tx.delete(last);
+      this.#undoNames.pop(tx, onceOf(record));
       if (!isSpent(tx, record)) {
         emit(tx, record, this.#name);
         this.#save(tx, { ...it, open: 1, done: number, refused });

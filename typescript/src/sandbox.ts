@@ -2,6 +2,7 @@ import type { Application } from "./application.js";
 import { Refusal } from "./errors.js";
 import { NEW_LINE, stamp } from "./history.js";
 import { parseJson, writeJson } from "./json.js";
+import { isQueued } from "./once-marks.js";
 import { type Call, type Cause, type Duration, type Message, millisOf, type Outcome } from "./transaction.js";
 
 /** An effect that waits for the test's answer. */
@@ -73,7 +74,7 @@ const MOST_EFFECTS = 64;
 
 /**
  * One application with its records in memory, for tests. Each effect waits until the test answers it, so a test can try
- * any outcomes in any order. A run that throws changes nothing. Unlike a node, it lets no record expire, and checks
+ * any outcomes in any order. A run that throws changes nothing. Unlike a node, it lets no record or name expire, and checks
  * only a call's destination and `once` name, an effect's context, and the number of effects.
  */
 export class Sandbox {
@@ -262,12 +263,13 @@ export class Sandbox {
       throw Refusal.invalid(failure.detail);
     }
     if (failure) throw new Error(failure.detail);
-    this.#check(transact, emitted);
+    this.#check(transact, emitted, records);
     this.#apply(key, transact);
     return reply;
   }
 
-  #check({ effects, check = [] }: Decision, emitted: readonly string[]): void {
+  #check(decision: Decision, emitted: readonly string[], before: Record<string, unknown>): void {
+    const { effects, check = [] } = decision;
     const stored = effects.filter((it) => it.origin !== undefined).length;
     if (Math.max(stored, effects.length - stored) > MOST_EFFECTS) {
       throw new RangeError(`a run may emit at most ${MOST_EFFECTS} effects`);
@@ -279,8 +281,14 @@ export class Sandbox {
       }
     }
     const taken = new Set(emitted);
-    for (const once of effects.flatMap((it) => it.call?.once ?? [])) {
-      if (taken.has(once)) throw Refusal.conflict(`this key has emitted ${once} already`);
+    const get = <T>(name: string) =>
+      (decision.put[name] ?? (decision.purge || decision.delete.includes(name) ? undefined : before[name])) as T;
+    for (const { call, origin } of effects) {
+      const once = call?.once;
+      if (once === undefined) continue;
+      if (taken.has(once) || (origin === undefined && isQueued({ get }, once))) {
+        throw Refusal.conflict(`this key has emitted ${once} already`);
+      }
       taken.add(once);
     }
   }

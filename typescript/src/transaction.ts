@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { parseJson, writeJson, writeRecord } from "./json.js";
+import { isQueued } from "./once-marks.js";
 
 /** Such as `"15m"`. */
 export type Duration = `${number}${"ms" | "s" | "m" | "h" | "d"}`;
@@ -116,7 +117,7 @@ export interface Transaction extends Records {
    * it waits for all, it also runs at the first failure, and for each outcome after that.
    */
   emitJoined(effects: readonly (Call | Message)[], waitsForAll: boolean): void;
-  /** Whether this key has emitted a call under this `once` name, so that emitting another would fail the run. */
+  /** Whether this key has emitted or queued a call under this `once` name, so that another would fail the run. */
   hasEmitted(once: string): boolean;
   /** Asks that the calls which this key has emitted so far under a name are not sent. */
   cancel(name: string): void;
@@ -136,7 +137,7 @@ export interface Transaction extends Records {
   afterPurge(step: () => void): void;
   /**
    * For a library that stores an effect for a later run to emit. Each call gives another origin, to be stored with one
-   * effect. What follows its last slash begins that effect's `once` name, unless it has its own.
+   * effect. What follows its last slash is that effect's `once` name, unless it has its own.
    */
   newOrigin(): string;
   /**
@@ -253,7 +254,8 @@ export class Run implements Transaction {
     this.#use(once);
     if (this.#onceNames.has(once)) return true;
     this.asked.add(once);
-    return this.emitted.includes(once);
+    // Both are asked at once, since each new question may cost another run.
+    return isQueued(this, once) || this.emitted.includes(once);
   }
 
   send({ handler, context, input = {}, ...target }: Message): void {

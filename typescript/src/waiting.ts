@@ -24,12 +24,21 @@ export function stored(tx: Transaction, effect: Waiting, handler: string, origin
   }
   const copy = parseJson(json) as Waiting;
   tx.check({ ...copy, handler });
-  return { effect: copy, origin };
+  return {
+    effect: copy,
+    origin: "destination" in copy && copy.once === undefined ? `${origin}:${hashOf(copy)}` : origin,
+  };
 }
 
-/** @internal Whether its key has emitted its `once` name, so that emitting it would fail the run. */
-export function isSpent(tx: Transaction, { effect }: Stored): boolean {
-  return "once" in effect && effect.once !== undefined && tx.hasEmitted(effect.once);
+/** @internal The `once` name that its user has given it. */
+export function onceOf({ effect }: Stored): string | undefined {
+  return "once" in effect ? effect.once : undefined;
+}
+
+/** @internal Whether another call of its key has its `once` name. */
+export function isSpent(tx: Transaction, record: Stored): boolean {
+  const once = onceOf(record);
+  return once !== undefined && tx.hasEmitted(once);
 }
 
 /** @internal */
@@ -37,7 +46,7 @@ export function emit(tx: Transaction, record: Stored, handler: string | undefine
   const { context, ...effect } = record.effect;
   const then = handler === undefined ? {} : { handler, context: wellFormed(context) };
   tx.actFor(record.origin);
-  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName(record.origin, effect), ...then });
+  if ("destination" in effect) tx.call({ ...effect, once: effect.once ?? ownName(record), ...then });
   else tx.send({ ...effect, ...then });
 }
 
@@ -46,8 +55,13 @@ function wellFormed(context = ""): string {
   return Buffer.from(context).toString();
 }
 
-/** As a generated key does, it covers the method and path, which may differ in another history's run. */
-function ownName(origin: string, { method, path = "" }: Call): string {
+/** Every release must give a stored call the same name, since its key follows from that. */
+function ownName({ origin }: Stored): string {
+  return origin.slice(origin.lastIndexOf("/") + 1);
+}
+
+/** A call's name covers its method and path, as a generated key does, since another history may change them. */
+function hashOf({ method, path = "" }: Call): string {
   const target = method === undefined ? path : `${method} ${path}`;
-  return `${origin.slice(origin.lastIndexOf("/") + 1)}:${createHash("sha256").update(target).digest("hex").slice(0, 8)}`;
+  return createHash("sha256").update(target).digest("hex").slice(0, 8);
 }

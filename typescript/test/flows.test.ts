@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Application, Refusal, Sandbox, State, type Transaction } from "../src/index.js";
-import { emit } from "../src/waiting.js";
+import { emit, stored } from "../src/waiting.js";
 
 const any = { input: () => null };
 const ORDER = new State("order", "new");
@@ -156,41 +156,89 @@ test("in every order of events, each success is kept or undone latest first", ()
   assert.deepEqual([...endings].sort(), ["signed by Ada", "undone []", "undone [some]"]);
 });
 
-test("a waiting call's own name covers its method and path, which another history's run may choose otherwise", () => {
+test("a waiting call's own name covers its method and path, and one that an earlier release stored keeps its name", () => {
   const names: unknown[] = [];
-  const tx = { actFor: () => {}, call: ({ once }: { once: string }) => names.push(once) } as unknown as Transaction;
+  const call = ({ once }: { once: string }) => names.push(once);
+  const tx = { actFor: () => {}, check: () => {}, call } as unknown as Transaction;
+  const origin = "0/0/0/0/~run";
 
   for (const path of ["/paid", "/paid", "/cancelled"]) {
-    emit(tx, { effect: { destination: "bus", path }, origin: "0/0/0/0/~run" }, "heard");
+    emit(tx, stored(tx, { destination: "bus", path }, "heard", origin), "heard");
   }
-  emit(tx, { effect: { destination: "bus", path: "/paid", method: "DELETE" }, origin: "0/0/0/0/~run" }, "heard");
+  emit(tx, stored(tx, { destination: "bus", path: "/paid", method: "DELETE" }, "heard", origin), "heard");
+  emit(tx, { effect: { destination: "bus", path: "/paid" }, origin }, "heard");
 
   assert.equal(names[0], names[1]);
   assert.notEqual(names[0], names[3]);
   assert.notEqual(names[0], names[2]);
+  assert.equal(names[4], "~run");
 });
 
-test("a waiting call whose once name is taken is dropped from a sequence, and reported by a saga", () => {
+function shopWithNames(): { shop: Sandbox; heard: string[] } {
   const app = new Application("shop");
-  const events = app.sequence("events", () => {});
+  const heard: string[] = [];
+  const events = app.sequence("events", (_, { context }) => heard.push(context));
   const saga = app.saga("order", (tx, refused) => tx.put("refused", refused));
   const step = saga.step(
     "hold",
-    () => ({ destination: "bus", once: "a" }),
-    (tx) => saga.undo(tx),
+    () => ({ destination: "bus", path: "/free", once: "a" }),
+    () => {},
   );
-  app.command("publish", { input: String }, (tx, once) =>
-    events.emit(tx, { destination: "bus", path: `/${once}`, once }),
-  );
-  app.command("hold", any, (tx) => step.start(tx, { destination: "bus", path: "/hold" }));
-  const shop = new Sandbox(app, ["bus"]);
+  const publish = (tx: Transaction, once: string) =>
+    events.emit(tx, { destination: "bus", path: `/${once}`, once, context: once });
+  app
+    .command("publish", { input: String }, publish)
+    .command("publish with no mark", { input: String }, (tx, once) => {
+      publish(tx, once);
+      tx.delete(`~once/${once}`);
+    })
+    .command("call", { input: String }, (tx, once) => tx.call({ destination: "bus", path: "/direct", once }))
+    .command("ask", { input: String }, (tx, once) => tx.hasEmitted(once))
+    .command("hold", any, (tx) => step.start(tx, { destination: "bus", path: "/hold" }))
+    .command("undo", any, (tx) => saga.undo(tx))
+    .command("commit", any, (tx) => saga.commit(tx));
+  return { shop: new Sandbox(app, ["bus"]), heard };
+}
 
-  for (const name of ["a", "b", "b", "c"]) shop.command("k", "publish", name);
-  assert.throws(() => shop.command("k", "publish", "a"), Refusal);
-  shop.command("k", "hold");
-  for (const path of ["/a", "/b", "/c", "/hold"]) shop.call("bus", path).succeed();
+test("a queued call's once name is taken, so no call is dropped", () => {
+  const { shop, heard } = shopWithNames();
 
-  assert.deepEqual([shop.effects(), shop.records("k")], [[], { refused: ["hold"] }]);
+  for (const name of ["a", "b", "c"]) shop.command("k", "publish", name);
+  for (const name of ["a", "b"]) {
+    assert.equal(shop.command("k", "ask", name), true);
+    assert.throws(() => shop.command("k", "publish", name), { status: 409 });
+    assert.throws(() => shop.command("k", "call", name), { status: 409 });
+  }
+  for (const path of ["/a", "/b", "/c"]) shop.call("bus", path).succeed();
+
+  assert.deepEqual([heard, shop.effects(), shop.records("k")], [["a", "b", "c"], [], {}]);
+});
+
+test("a queue from before marks drops its spent calls a few in each run", () => {
+  const { shop, heard } = shopWithNames();
+
+  for (const name of ["a", ...Array(70).fill("b"), "c"]) shop.command("k", "publish with no mark", name);
+  for (const path of ["/a", "/b"]) shop.call("bus", path).succeed();
+  assert.ok(Object.keys(shop.records("k")).length > 50);
+  shop.deliverMessages();
+  shop.call("bus", "/c").succeed();
+
+  assert.deepEqual([heard, shop.effects(), shop.records("k")], [["a", "b", "c"], [], {}]);
+});
+
+test("an undo watches its once name until its turn or a commit, and is reported if that name was taken", () => {
+  for (const end of ["undo", "commit"]) {
+    const { shop } = shopWithNames();
+
+    shop.command("k", "hold");
+    shop.call("bus", "/hold").succeed();
+    assert.equal(shop.records("k")["~once/a"], 2);
+    shop.command("k", "call", "a");
+    shop.call("bus", "/direct").succeed();
+    shop.command("k", end);
+
+    assert.deepEqual([shop.effects(), shop.records("k")], [[], end === "undo" ? { refused: ["hold"] } : {}]);
+  }
 });
 
 test("a key's note names its listed state, and a purge leaves nothing", () => {

@@ -2,9 +2,11 @@
 
 Status: fixed.
 
-**Found by** the record checker, once its marketplace was judged through restores that lose commands. No release had it.
+**Found by** the record checker, once its marketplace was judged through restores that lose commands.
 
     testing/checker/run.py --seed 1 --seconds 120 --market 15 --size 1 --faults restore --restores lossy --groups 4 --tls 0
+
+An outside check by a model showed it in c083cef6f, and a saga's last handler acting twice in the same way.
 
 In five restores with `stable-names`, 5 of 1,734 orders were captured twice, and 4 of them paid their seller twice. The tutorial's `Market` meets every condition that the manual gave for that setting.
 
@@ -16,15 +18,15 @@ A signal's handler runs in whichever comes second: the wait, or the value. In th
 | A name of constants | A purged key could not run the workflow again for a week, and messages have no names. |
 | Each stage as an effect that has waited | After any full restart, every order that awaits its webhook would count as in doubt. |
 | Hold the calls that have a library's handler | It misses a bare signal's handler, `onEntered`, and their follow-ons. |
-| **Count the chain as forked from a run that has a twin, and uses a signal's or a workflow's record** | Chosen. It covers follow-ons, messages, timers and workers, and runs only after a restore. |
+| Count the chain as forked from a run that has a twin, and uses a signal's or a workflow's record | The first fix. It covers follow-ons, messages, timers and workers, and runs only after a restore. |
 
 Without `stable-names` such calls are held anyway, and keep the keys that they had, which may still save an operator who repeats one wrongly. So the rule applies only with that setting. Its price is that the setting frees no workflow's generated key. A handler that does the same by hand needs a `once` name, as the manual now says.
 
-Disks that are put back from snapshots can still double such a call, within the limit that lost commands' retries can act again.
+That fix changed the keys of the calls that it held, and missed disks that are put back. [A tag that changes no key](../../decisions/restore/keys-that-timing-chose.md) has replaced it, before any release.
 
 ## A saga and a schedule did the same
 
-A second reader, a model, asked which other libraries let timing choose the run in which a handler is called. Two do, and neither needs its commands to come in another order. No release had them.
+A second reader, a model, asked which other libraries let timing choose the run in which a handler is called. Two do, and neither needs its commands to come in another order.
 
 | Library | Lost history | Restored history | Result |
 |---|---|---|---|
@@ -41,6 +43,6 @@ The schedule's test first passed on the old code. Its keys lasted 100 s, so the 
 
 The same run had one order whose undo was refused in the lost history, and not needed in the restored one. The same handler then queued `/events/cancelled` in place of `/events/needs-staff`, under the same origin. The operator rightly found it unsent and repeated it, and the provider replayed the other event's answer.
 
-A waiting call's own name now covers its method and path, as a generated key does. The first fix left the method out. Two bodies for one path still share a key, which is the manual's limit for a handler that decides differently. A name that differs in every doubted history would end that, but would double each call that an operator repeats wrongly.
+A waiting call's own name now covers its method and path, as a generated key does. The first fix left the method out. It also added the hash as the call was emitted, which gave the calls that c083cef6f had queued other keys. The hash is now added to the origin as the call is stored. Two bodies for one path still share a key, which is the manual's limit for a handler that decides differently. A name that differs in every doubted history would end that, but would double each call that an operator repeats wrongly.
 
 **Tests.** `SwappedRunsTest` and `flows.test.ts`, and the checker's rules K11 and K12.

@@ -48,4 +48,6 @@ Three real nodes were rolled from b3d71c79 while 559 calls with chosen keys were
 
 ## Details at 2.0.0
 
+[A later decision](a-name-lasts-while-it-is-needed.md) gives failed runs and stored effects holds of their own.
+
 If a run fails after it has met a taken name, or a webhook's event is refused after that, the name stays taken for good, so that no late retry emits it.

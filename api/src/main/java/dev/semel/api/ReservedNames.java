@@ -3,6 +3,7 @@ package dev.semel.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where {@link Tracking} keeps its records, for the node that reads them. Every name that starts
@@ -24,6 +25,9 @@ public final class ReservedNames {
   /** The query that says whether a key has a {@code history}, and which {@code lists} there are. */
   public static final String TRACKING = "~tracking";
 
+  /** In place of a message's application, for a library that does not know its own. */
+  public static final String OWN_APPLICATION = "~";
+
   /** The length of a {@link #stamp}. */
   public static final int STAMP_LENGTH = 9;
 
@@ -32,10 +36,11 @@ public final class ReservedNames {
   private static final Pattern LIBRARIES =
       Pattern.compile("~(await|join|saga|saga-join|schedule|sequence|workflow)/");
 
-  private static final Pattern TIMED = Pattern.compile("~(saga|schedule|signal|workflow)/");
+  private static final Pattern TIMED = Pattern.compile("~(await|saga|schedule|signal|workflow)/");
 
   private static final Pattern BOOKKEEPING =
-      Pattern.compile("~((await|h|join|saga|schedule|sequence|signal|workflow)/|lists$)");
+      Pattern.compile(
+          "~((await|h|join|once|once-of|saga|schedule|sequence|signal|workflow)/|lists$)");
 
   static final String SEQUENCE = "~sequence/";
   static final String SAGA = "~saga/";
@@ -62,6 +67,20 @@ public final class ReservedNames {
         && (handler.startsWith(SEQUENCE)
             || handler.startsWith(SAGA)
             || handler.startsWith("~saga-join/"));
+  }
+
+  public static boolean isOfSequence(@Nullable String handler) {
+    return handler != null && handler.startsWith(SEQUENCE);
+  }
+
+  /** Whether a timer is that of a signal's wait. */
+  public static boolean isWait(String timer) {
+    return timer.startsWith("~await/");
+  }
+
+  /** Whether a command runs a schedule's handler. Its input is the time for which it does. */
+  public static boolean isScheduledRun(String command) {
+    return command.startsWith("~schedule/") && command.endsWith("/run");
   }
 
   /** Whether a record is one that libraries keep for themselves. No chain need keep it. */

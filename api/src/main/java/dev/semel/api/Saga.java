@@ -77,9 +77,10 @@ public final class Saga {
     private Progress count(Transaction tx, Progress it, Outcome outcome, String origin) {
       int done = it.done;
       if (outcome.succeeded()) {
-        tx.put(
-            name + "/" + done++,
-            WaitingEffect.of(tx, undo.apply(tx, outcome), name, stepName, origin));
+        WaitingEffect stored =
+            WaitingEffect.of(tx, undo.apply(tx, outcome), name, stepName, origin);
+        tx.put(name + "/" + done++, stored);
+        undoNames.push(tx, stored);
       }
       return new Progress(stillOpen(it), done, it.isUndoing, it.refused);
     }
@@ -123,12 +124,14 @@ public final class Saga {
   /** That of its record, of its open calls, and of its undos' outcome handler. */
   private final String name;
 
+  private final UndoNames undoNames;
   private final BiConsumer<Transaction, List<String>> onUndone;
 
   private Saga(Registry registry, String label, BiConsumer<Transaction, List<String>> onUndone) {
     this.registry = registry;
     this.label = label;
     this.name = ReservedNames.SAGA + label;
+    this.undoNames = new UndoNames(label);
     this.onUndone = onUndone;
   }
 
@@ -252,6 +255,9 @@ public final class Saga {
     for (int number = 0; number < it.done; number++) {
       tx.delete(name + "/" + number);
     }
+    if (it.done > 0) {
+      undoNames.clear(tx);
+    }
     save(tx, new Progress(it.open, 0, false, List.of()));
   }
 
@@ -275,6 +281,7 @@ public final class Saga {
     for (int number = it.done - 1; number >= 0; number--) {
       WaitingEffect undo = tx.get(name + "/" + number, WaitingEffect.class).orElseThrow();
       tx.delete(name + "/" + number);
+      undoNames.pop(tx, undo);
       if (!undo.isSpent(tx)) {
         undo.emit(tx, name);
         save(tx, new Progress(1, number, true, refused));

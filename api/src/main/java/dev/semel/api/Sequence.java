@@ -9,6 +9,9 @@ public final class Sequence {
   /** It exists while an effect is open. Those from {@code next} to before {@code end} wait. */
   record Queue(long next, long end) {}
 
+  /** How many spent calls one run drops, so that it stays within every limit. */
+  private static final int MOST_DROPPED = 8;
+
   /** That of its queue's record, and of its outcome handler. */
   private final String name;
 
@@ -33,14 +36,16 @@ public final class Sequence {
           sequence.advance(tx);
           handler.handle(tx, outcome);
         });
+    registry.internal(sequence.name + "/pass", Boolean.class, (tx, ignored) -> true);
+    registry.outcome(sequence.name + "/passed", (tx, ignored) -> sequence.advance(tx));
     return sequence;
   }
 
   /**
    * Emits a call or a message in its turn. It takes no {@code then} or {@code named}. A {@code
-   * once} name that the key has emitted fails this run. If the key emits it while the call waits,
-   * the call is dropped. A call without one is given one as it is queued, so that its idempotency
-   * key does not depend on which run emits it.
+   * once} name counts as emitted from now on, and one that is taken is refused with a conflict. A
+   * call without one is given one as it is queued, so that its idempotency key does not depend on
+   * which run emits it.
    *
    * <p>The body has at most 256 KiB. A purge erases the effects that earlier runs have queued, and
    * later ones may overtake the open one.
@@ -55,24 +60,41 @@ public final class Sequence {
   }
 
   private void enqueue(Transaction tx, WaitingEffect stored) {
+    String once = stored.onceName();
+    Refusal.conflictIf(stored.isSpent(tx), "this key has already emitted the action " + once);
     Queue queue = tx.get(name, Queue.class).orElse(null);
     if (queue == null) {
       tx.put(name, new Queue(0, 0));
       stored.emit(tx, name);
     } else {
-      Refusal.conflictIf(
-          stored.isSpent(tx), "this key has emitted " + stored.onceName() + " already");
+      if (once != null) {
+        OnceMarks.queue(tx, once);
+      }
       tx.put(name, new Queue(queue.next, queue.end + 1));
       tx.put(name + "/" + queue.end, stored);
     }
     tx.afterPurge(() -> enqueue(tx, stored));
   }
 
+  /** Only a call that was queued with no mark, below feature level 13, can be spent by its turn. */
   private void advance(Transaction tx) {
     Queue queue = tx.get(name, Queue.class).orElse(new Queue(0, 0));
     for (long number = queue.next; number < queue.end; number++) {
+      if (number == queue.next + MOST_DROPPED) {
+        // A message that does nothing takes this turn, so that an effect is open as ever.
+        tx.actFor(tx.newOrigin());
+        tx.emit(
+            Effect.send(ReservedNames.OWN_APPLICATION, tx.key(), name + "/pass", true)
+                .then(name + "/passed"));
+        tx.put(name, new Queue(number, queue.end));
+        return;
+      }
       WaitingEffect first = tx.get(name + "/" + number, WaitingEffect.class).orElseThrow();
       tx.delete(name + "/" + number);
+      String once = first.onceName();
+      if (once != null) {
+        OnceMarks.dequeue(tx, once);
+      }
       if (!first.isSpent(tx)) {
         first.emit(tx, name);
         tx.put(name, new Queue(number + 1, queue.end));

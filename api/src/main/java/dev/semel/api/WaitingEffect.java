@@ -49,12 +49,14 @@ record WaitingEffect(
             effect.method(),
             effect.headers(),
             effect.onceName(),
-            origin);
+            effect.onceName() == null && effect.targetKey() == null
+                ? origin + ":" + targetOf(effect).hashCode()
+                : origin);
     tx.check(stored.toEffect(handler, effect.onceName()));
     return stored;
   }
 
-  /** Whether its key has emitted its {@code once} name, so that emitting it would fail the run. */
+  /** Whether another call of its key has its {@code once} name. */
   boolean isSpent(Transaction tx) {
     return onceName != null && tx.hasEmitted(onceName);
   }
@@ -79,9 +81,13 @@ record WaitingEffect(
         once);
   }
 
-  /** As a generated key does, it covers the method and path, which another history may change. */
+  /** Every release must give a stored call the same name, since its key follows from that. */
   private String ownName() {
-    String target = method == null ? path : method + " " + path;
-    return origin.substring(origin.lastIndexOf('/') + 1) + ":" + target.hashCode();
+    return origin.substring(origin.lastIndexOf('/') + 1);
+  }
+
+  /** A call's name covers this, as a generated key does, since another history may change it. */
+  private static String targetOf(Effect call) {
+    return call.method() == null ? call.path() : call.method() + " " + call.path();
   }
 }

@@ -129,6 +129,7 @@ public final class Decision<R> {
   final ArrayList<Emitted> effects = new ArrayList<>();
   final ArrayList<TimerChange<R>> timers = new ArrayList<>();
   final ArrayList<String> cancelled = new ArrayList<>();
+  final ArrayList<String> keptNames = new ArrayList<>();
   byte[] reply = NO_REPLY;
   boolean purges;
   boolean stores;
@@ -159,6 +160,11 @@ public final class Decision<R> {
   /** The names under which it cancels the effects of earlier runs. */
   public List<String> cancelled() {
     return cancelled;
+  }
+
+  /** The once names that are both emitted and watched, and so stay taken for good. */
+  public List<String> keptNames() {
+    return keptNames;
   }
 
   /** Whether all that the key had before this run goes. */
@@ -197,6 +203,7 @@ public final class Decision<R> {
     effects.clear();
     timers.clear();
     cancelled.clear();
+    keptNames.clear();
     reply = NO_REPLY;
     purges = false;
     stores = false;

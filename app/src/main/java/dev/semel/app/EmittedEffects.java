@@ -35,8 +35,8 @@ final class EmittedEffects {
     cancelled = into.cancelled;
   }
 
-  boolean has(String onceName) {
-    return emitted.stream().anyMatch(it -> onceName.equals(it.onceName()));
+  @Nullable RunOrigin nextOrigin() {
+    return nextOrigin;
   }
 
   void nextIsOf(RunOrigin origin) {

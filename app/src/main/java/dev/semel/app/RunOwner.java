@@ -53,6 +53,11 @@ public interface RunOwner<R> {
     return null;
   }
 
+  /** False while a node may lead its group that would leave a name's mark behind. */
+  default boolean storesMarks() {
+    return true;
+  }
+
   /** Whether an earlier run has emitted this name. */
   boolean isTaken(String onceName);
 

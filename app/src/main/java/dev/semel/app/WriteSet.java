@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.api.Cause;
 import dev.semel.api.Effect;
 import dev.semel.api.Join;
+import dev.semel.api.OnceMarks;
 import dev.semel.api.Refusal;
 import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
@@ -23,11 +24,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,7 @@ public final class WriteSet<R> extends ConfinedRun
   private @Nullable PartialReads partialReads;
   private @Nullable EmittedEffects effects;
   private @Nullable TimerChanges<R> timers;
-  private @Nullable Set<String> askedNames;
+  private @Nullable RunNames onceNames;
   private @Nullable Instant now;
   private @Nullable String eventId;
   private @Nullable List<Runnable> afterPurge;
@@ -72,6 +71,10 @@ public final class WriteSet<R> extends ConfinedRun
   private boolean isReplyCarried;
 
   private boolean hasLine;
+
+  /** A worker reads marks itself. One from before marks would take its own call for spent. */
+  private boolean isAtWorker;
+
   private int listedNames;
   private int origins;
   private int joins;
@@ -113,6 +116,9 @@ public final class WriteSet<R> extends ConfinedRun
       if (unfinishedJoins > 0) {
         throw new IllegalStateException("the handler went on after a join was only partly emitted");
       }
+      if (onceNames != null) {
+        onceNames.keepWatched();
+      }
       spend(reply.length);
       decision.reply = reply;
       if (timers != null) {
@@ -128,6 +134,7 @@ public final class WriteSet<R> extends ConfinedRun
   public Object runAt(Worker worker, Worker.Task task) {
     checkRunning();
     allowedDestinations = null;
+    isAtWorker = true;
     return owner.runAt(worker, task, this);
   }
 
@@ -246,7 +253,18 @@ public final class WriteSet<R> extends ConfinedRun
 
   @Override
   public void emit(Effect effect) {
-    emit(effect, "");
+    emit(isToOwnApplication(effect) ? toOwnApplication(effect) : effect, "");
+  }
+
+  private static boolean isToOwnApplication(Effect effect) {
+    return effect.targetKey() != null && effect.destination().equals(ReservedNames.OWN_APPLICATION);
+  }
+
+  private Effect toOwnApplication(Effect message) {
+    Effect own =
+        Effect.send(
+            appKey.app(), requireNonNull(message.targetKey()), message.path(), message.body());
+    return message.handler() == null ? own : own.then(message.handler(), message.context());
   }
 
   /**
@@ -285,8 +303,8 @@ public final class WriteSet<R> extends ConfinedRun
     byte[] json = sentBodyOf(effect);
     Shape shape = checkEffect(effect);
     String onceName = effect.onceName();
-    if (onceName != null && hasEmitted(onceName)) {
-      throw violated(OnceRules.secondEmission(onceName));
+    if (onceName != null) {
+      onceNames().take(effect, onceName, effects().nextOrigin());
     }
     effects().add(effect, json, shape, chosenKey, join);
   }
@@ -295,14 +313,14 @@ public final class WriteSet<R> extends ConfinedRun
   public boolean hasEmitted(String onceName) {
     HandlerStack.requireSomeRoom();
     checkRunning();
-    OnceRules.checkName(onceName);
-    if (askedNames == null) {
-      askedNames = new HashSet<>();
+    return onceNames().wasEmitted(onceName) || (!isAtWorker && OnceMarks.isQueued(this, onceName));
+  }
+
+  private RunNames onceNames() {
+    if (onceNames == null) {
+      onceNames = new RunNames(this, owner, decision);
     }
-    if (askedNames.add(onceName)) {
-      spend(OnceRules.BYTES_A_NAME + onceName.length());
-    }
-    return (effects != null && effects.has(onceName)) || askOwner(() -> owner.isTaken(onceName));
+    return onceNames;
   }
 
   @Override
@@ -513,6 +531,15 @@ public final class WriteSet<R> extends ConfinedRun
     return cause;
   }
 
+  /** Whether a refusal ends this run's work. Otherwise that is tried again, perhaps much later. */
+  public boolean isRefusalFinal(String handler) {
+    return switch (cause) {
+      case CLIENT, MESSAGE -> true;
+      case TIMER -> !ReservedNames.isOfLibrary(handler);
+      case OUTCOME, EVENT -> false;
+    };
+  }
+
   /** Makes this the run of a webhook's event. */
   public void handlesEvent(String id) {
     cause = Cause.EVENT;
@@ -545,6 +572,12 @@ public final class WriteSet<R> extends ConfinedRun
   private void write(String name, Object value, @Nullable Duration lifetime) {
     HandlerStack.requireSomeRoom();
     checkRunning();
+    if (name.startsWith(OnceMarks.RECORDS)) {
+      if (!askOwner(owner::storesMarks)) {
+        return;
+      }
+      onceNames().onWritten(name);
+    }
     ByteWriter values = decision.values;
     int length =
         partialReads == null

@@ -80,8 +80,10 @@ public sealed interface CallEvent {
   /**
    * Every member has restarted, and no operator has released the destination since. If the disks
    * were put back, a lost history may have sent the call from this wall time on, to this address.
+   *
+   * @param mayKeyDiffer whether that history may have given the same action another key
    */
-  record Restarted(long sinceMillis, String address) implements CallEvent {}
+  record Restarted(long sinceMillis, String address, boolean mayKeyDiffer) implements CallEvent {}
 
   /**
    * The call was open in a restored log, and another history may have sent it under the same ID and

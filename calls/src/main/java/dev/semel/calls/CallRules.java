@@ -131,6 +131,7 @@ public final class CallRules {
     if (protection.kind() == Protection.Kind.FENCE) {
       return Action.SEND;
     } else if (protection.kind() == Protection.Kind.NONE
+        || restart.mayKeyDiffer()
         || (refusal != null && !refusal.mayAskAgain())) {
       return Wait.RELEASE;
     }

@@ -38,7 +38,8 @@ class CallRulesTest {
   private static final CallEvent MARKING =
       new CallEvent.Marking(
           new EffectProgress.Marked(FIRST_MILLIS, 5, KEY.address(), 1_000, false, 0, 0));
-  private static final CallEvent RESTARTED = new CallEvent.Restarted(FIRST_MILLIS, KEY.address());
+  private static final CallEvent RESTARTED =
+      new CallEvent.Restarted(FIRST_MILLIS, KEY.address(), false);
   private static final CallState IN_DOUBT = state(MARKING, Fact.SENT, Fact.NO_ANSWER);
   private static final CallState REPEATING =
       state(IN_DOUBT, new CallEvent.Parked(Park.KEY_LAPSED), new CallEvent.Repeat());

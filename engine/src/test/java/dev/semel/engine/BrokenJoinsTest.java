@@ -75,6 +75,9 @@ class BrokenJoinsTest extends ThreeGroups {
     groups.forEach(it -> it.restartAll(snapshots.get(it.number)));
     hear(2);
     hear(1);
+    assertThat(pay().calls).as("the lost history's calls").hasSize(refunds);
+    groups.forEach(TestGroup::release);
+    run(3000);
 
     assertThat(pay().calls).as("the calls of both histories").hasSize(2 * refunds);
     assertThat(keysSentBy(groups.get(0))).hasSize(refunds);

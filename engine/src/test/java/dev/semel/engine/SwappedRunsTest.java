@@ -11,11 +11,14 @@ import dev.semel.api.Schedule;
 import dev.semel.api.Sequence;
 import dev.semel.api.Signal;
 import dev.semel.api.State;
+import dev.semel.api.Transaction;
 import dev.semel.api.Workflow;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.AllowedShapes;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.Collections;
@@ -35,10 +38,18 @@ class SwappedRunsTest extends ThreeGroups {
   private static final Destination KEYED =
       Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1));
 
+  private static final Effect QUESTION = Effect.send("shop", keyIn(2), "add", 1);
+
   /** It leads to one call. */
   private Effect capture = Effect.call("pay", "/captures", 1);
 
   private Effect otherEvent = Effect.call("pay", "/refunds", 1);
+
+  private boolean isCaptureQueued;
+  private boolean isCaptureTimed;
+  private boolean awaitsAgain;
+  private Signal<Integer> bare;
+  private Sequence events;
 
   @Override
   void declare(Registry registry) {
@@ -46,12 +57,15 @@ class SwappedRunsTest extends ThreeGroups {
         Workflow.declare(registry, new State("order", "new"), Integer.class, PAY, "paid", "stuck");
     Signal<Integer> delivery = order.await("shipping", Integer.class, PATIENCE);
     order.step("capturing", (_, _) -> capture, "failed");
-    Signal<Integer> bare =
-        Signal.declare(registry, "bare", Integer.class, PAY, (tx, _) -> tx.emit(capture), _ -> {});
+    bare = Signal.declare(registry, "bare", Integer.class, PAY, (tx, _) -> onValue(tx), _ -> {});
+    registry.outcome("await", (tx, _) -> bare.await(tx, PATIENCE));
+    registry.outcome("capture", (tx, _) -> tx.emit(Effect.call("pay", "/captures", 1)));
+    registry.outcome("tell", (tx, _) -> events.emit(tx, capture));
+    registry.outcome("nothing", (_, _) -> {});
     Saga trip = Saga.declare(registry, "trip", (tx, _) -> tx.emit(capture));
     Saga.Step booking =
         trip.step("booking", (_, _) -> Effect.call("pay", "/undo", 1), (_, _) -> {});
-    Sequence events = Sequence.declare(registry, "events", (_, _) -> {});
+    events = Sequence.declare(registry, "events", (_, _) -> {});
     Schedule renewal =
         Schedule.declare(
             app,
@@ -76,12 +90,33 @@ class SwappedRunsTest extends ThreeGroups {
             case "book" -> booking.start(tx, Effect.call("pay", "/bookings", 1));
             case "undo" -> trip.undo(tx);
             case "subscribe" -> renewal.start(tx, "* * * * *", UTC, Schedule.Missed.RUN_ALL);
+            case "subscribe, but skip" ->
+                renewal.start(tx, "* * * * *", UTC, Schedule.Missed.RUN_ONCE);
+            case "ask, then await", "ask, then capture", "ask, then tell" ->
+                tx.emit(QUESTION.then(verb.substring(verb.lastIndexOf(' ') + 1)));
+            case "ask twice" -> {
+              tx.emit(QUESTION.then("capture"));
+              tx.emit(QUESTION.then("nothing"));
+            }
             case "sadden" -> mood.enter(tx, "sad");
             case "tell" -> events.emit(tx, mood.of(tx).equals("glad") ? capture : otherEvent);
             default -> tx.emit(capture);
           }
           return 0;
         });
+  }
+
+  private void onValue(Transaction tx) {
+    if (isCaptureQueued) {
+      events.emit(tx, capture);
+    } else if (isCaptureTimed) {
+      tx.schedule("capture", Duration.ofSeconds(1), "pay", 1);
+    } else {
+      tx.emit(capture);
+    }
+    if (awaitsAgain) {
+      bare.await(tx, PATIENCE);
+    }
   }
 
   @BeforeEach
@@ -138,6 +173,23 @@ class SwappedRunsTest extends ThreeGroups {
     assertThat(times.size() + unknown()).as("one for each minute").isEqualTo(12);
   }
 
+  /** The restored history skips a time, and an operator repeats the call of the next one. */
+  @Test
+  void norDoesOneThatSkipsTimes() {
+    groups.forEach(it -> it.limits = it.limits.withStableNames(false));
+    startWith(KEYED);
+    flow("subscribe, but skip");
+    List<TestRestore> shorter = restoresToNow();
+    run(180_000);
+    shorter.forEach(TestRestore::run);
+    groups.forEach(TestGroup::release);
+    groups.forEach(it -> it.ask(new GroupRequest.SetTimersPaused(false)));
+    run(180_000);
+    repeatTheUnknown();
+
+    assertThat(Set.copyOf(groups.get(0).services.get("pay").calls)).hasSize(keysSent());
+  }
+
   @Test
   void aCallOutsideTheLibrariesStillNeedsNoOperator() {
     lose(List.of("await", "plain"), List.of("plain", "await"));
@@ -147,12 +199,120 @@ class SwappedRunsTest extends ThreeGroups {
   }
 
   @Test
-  void aWaitThatEndsAfterTheReleaseNeedsNoOperator() {
-    lose(List.of("place"), List.of("place"));
+  void aWaitThatBothHistoriesHadOpenNeedsNoOperator() {
+    flow("place");
+    lose(List.of("scan"), List.of());
     flow("scan");
 
     assertThat(keysSent()).isOne();
     assertThat(unknown()).isZero();
+  }
+
+  /** In the lost history the value came first, so the waiting chain made the call. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValueThatComesAfterTheReleaseTakesTheDoubtOfItsWait(boolean isQueued) {
+    isCaptureQueued = isQueued;
+    lose(List.of("give", "await"), List.of("await"));
+    flow("give");
+
+    assertThat(keysSent()).isOne();
+    assertThat(unknown()).isOne();
+  }
+
+  @Test
+  void butTheNextWaitDoesNot() {
+    awaitsAgain = true;
+    lose(List.of("await"), List.of("await"));
+    flow("give");
+    flow("give", "another");
+
+    assertThat(unknown()).isOne();
+    assertThat(keysSent()).isOne();
+  }
+
+  /** A held call keeps its key, so the provider recognises an operator's mistaken repeat. */
+  @Test
+  void beingHeldChangesNoKey() {
+    startWith(KEYED);
+    lose(List.of("await", "give"), List.of("await", "give"));
+    repeatTheUnknown();
+
+    assertThat(groups.get(0).services.get("pay").sent).hasSize(2);
+    assertThat(keysSent()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "message", "timer", "follow-on"})
+  void afterEveryDiskIsPutBackWhatFollowsAWaitAwaitsTheRelease(String way) {
+    isCaptureTimed = way.equals("timer");
+    capture =
+        switch (way) {
+          case "message" -> Effect.send("shop", keyIn(1), "pay", 1);
+          case "follow-on" -> Effect.send("shop", keyIn(1), "add", 1).then("capture");
+          default -> capture;
+        };
+    deaf.add(2);
+    flow("ask, then await");
+    List<Integer> snapshots = groups.stream().map(it -> it.commit).toList();
+    deaf.clear();
+    run(15_000);
+    flow("give");
+    assertThat(keysSent()).isOne();
+
+    deaf.add(2);
+    groups.forEach(it -> it.restartAll(snapshots.get(it.number)));
+    flow("give");
+    deaf.clear();
+    run(30_000);
+    assertThat(keysSent()).isOne();
+
+    groups.forEach(TestGroup::release);
+    run(3000);
+    assertThat(keysSent()).as("the operator has said that nothing was lost").isEqualTo(2);
+  }
+
+  @Test
+  void soDoesAValueThatComesSecondOnlyNow() {
+    deaf.add(2);
+    flow("ask, then await");
+    List<Integer> snapshots = groups.stream().map(it -> it.commit).toList();
+    flow("give");
+    deaf.clear();
+    run(15_000);
+
+    groups.forEach(it -> it.restartAll(snapshots.get(it.number)));
+    run(15_000);
+    flow("give");
+
+    assertThat(keysSent()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'ask, then tell',0", "'ask twice',0", "'ask, then capture',1"})
+  void onlyAKeyThatIsSureToRecurIsSentBeforeThat(String verb, int sent) {
+    deaf.add(2);
+    flow(verb);
+    groups.forEach(it -> it.restartAll(it.commit));
+    deaf.clear();
+    run(15_000);
+    assertThat(keysSent()).isEqualTo(sent);
+
+    groups.forEach(TestGroup::release);
+    run(3000);
+    assertThat(keysSent()).isOne();
+  }
+
+  @Test
+  void aCallFromBeforeTheRestartIsTheSameInBothHistoriesAndGoesOn() {
+    groups.get(0).services.get("pay").down = true;
+    flow("await");
+    flow("give");
+    groups.forEach(it -> it.restartAll(it.commit));
+    groups.get(0).services.get("pay").down = false;
+    run(15_000);
+
+    assertThat(groups.get(0).services.get("pay").actions).hasSize(1);
   }
 
   @ParameterizedTest
@@ -192,9 +352,21 @@ class SwappedRunsTest extends ThreeGroups {
         .toList();
   }
 
+  private void repeatTheUnknown() {
+    var listed = groups.get(0).ask(new GroupRequest.ListEffects(null, true, null, 100));
+    for (EffectReport effect : ((GroupReply.Effects) listed).effects()) {
+      groups.get(0).ask(new GroupRequest.RepeatEffect(effect.id(), 0));
+    }
+    run(3000);
+  }
+
   private void flow(String verb) {
+    flow(verb, verb);
+  }
+
+  private void flow(String verb, String id) {
     byte[] input = ('"' + verb + '"').getBytes(UTF_8);
-    groups.get(0).ask(new GroupRequest.Command("shop", keyIn(0), "flow", verb, input, 0));
+    groups.get(0).ask(new GroupRequest.Command("shop", keyIn(0), "flow", id, input, 0));
     run(3000);
   }
 

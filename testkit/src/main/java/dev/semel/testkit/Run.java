@@ -9,6 +9,7 @@ import dev.semel.app.RunOwner;
 import dev.semel.app.WriteSet;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -22,6 +23,10 @@ final class Run implements RunOwner<Store.Name> {
   /** Those of its chain. */
   int hops;
 
+  /** Empty unless a timer has caused it. */
+  String timersCommand = "";
+
+  private final List<Store.Name> metNames = new ArrayList<>();
   private final AppKey appKey;
   private final Store store;
   private final Handlers handlers;
@@ -95,6 +100,15 @@ final class Run implements RunOwner<Store.Name> {
 
   @Override
   public boolean isTaken(String onceName) {
-    return store.onceNames.contains(find(onceName));
+    boolean isTaken = store.onceNames.isTaken(find(onceName), store.now());
+    if (isTaken) {
+      metNames.add(find(onceName));
+    }
+    return isTaken;
+  }
+
+  /** Call it if a node would try this run again, which then must not outlast these names. */
+  void keepMetNames() {
+    metNames.forEach(store.onceNames::keep);
   }
 }

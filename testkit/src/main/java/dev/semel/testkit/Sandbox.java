@@ -189,8 +189,8 @@ public final class Sandbox {
 
   /**
    * Lets time pass. Each timer fires at its due time, and records expire at the earliest moment
-   * that a cluster could drop them. If a timer's command throws, the clock stops there and the
-   * timer stays.
+   * that a cluster could drop them. A once name lapses 7 days after its call, as by default. If a
+   * timer's command throws, the clock stops there and the timer stays.
    */
   public void advance(Duration time) {
     Instant end = now().plus(time);
@@ -216,6 +216,7 @@ public final class Sandbox {
     try {
       Run run = start(timer.key(), timer.change.input(), command.destinations());
       run.transaction.handlesTimer();
+      run.timersCommand = timer.command();
       apply(timer.key(), Chain.begin(0), decide(run, command::run));
     } catch (Refusal refusal) {
       // As on a node, a refusal changes nothing and uses the timer up, unless it is a library's.
@@ -230,15 +231,15 @@ public final class Sandbox {
     if (!open.contains(call)) {
       throw new IllegalStateException(call + " has been answered already");
     }
-    Optional<Store.Name> freed =
-        call.onceName().filter(_ -> answer.isWithdrawn()).map(it -> new Store.Name(call.key(), it));
-    freed.ifPresent(store.onceNames::remove);
+    Optional<Store.Name> name = call.onceName().map(it -> new Store.Name(call.key(), it));
+    Optional<Runnable> takeBack = name.filter(_ -> answer.isWithdrawn()).map(store.onceNames::free);
     try {
       handle(call, answer);
     } catch (RuntimeException | Error failure) {
-      freed.ifPresent(store.onceNames::add);
+      takeBack.ifPresent(Runnable::run);
       throw failure;
     }
+    name.filter(_ -> !answer.isWithdrawn()).ifPresent(it -> store.onceNames.onClosed(it, now()));
     open.remove(call);
     expire();
   }
@@ -332,7 +333,13 @@ public final class Sandbox {
       var _ =
           run.transaction.replyTo(
               refusal); // It throws if the refusal is too long for a node to keep.
+      if (!run.transaction.isRefusalFinal(run.timersCommand)) {
+        run.keepMetNames();
+      }
       throw refusal;
+    } catch (RuntimeException | Error failure) {
+      run.keepMetNames();
+      throw failure;
     }
   }
 
@@ -371,9 +378,10 @@ public final class Sandbox {
       Chain own = effect.origin() == null ? chain : Chain.ofStored(effect.origin());
       open.add(new Call(this, key, effect, own, decisions));
       if (effect.onceName() != null) {
-        store.onceNames.add(new Store.Name(key, effect.onceName()));
+        store.onceNames.hold(new Store.Name(key, effect.onceName()));
       }
     }
+    decision.keptNames().forEach(name -> store.onceNames.keep(new Store.Name(key, name)));
   }
 
   /** A timer, or an open call with a handler, keeps the records that its chain has used. */

@@ -5,10 +5,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +22,7 @@ final class Store {
   private Duration now = Duration.ZERO;
   private long lines;
 
-  /**
-   * The actions that have been emitted once, by key and name. They outlast a purge, and never
-   * expire.
-   */
-  final Set<Name> onceNames = new HashSet<>();
+  final TakenNames onceNames = new TakenNames();
 
   Instant now() {
     return start.plus(now);

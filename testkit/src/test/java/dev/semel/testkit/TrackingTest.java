@@ -160,13 +160,14 @@ class TrackingTest implements Application {
 
   @Test
   void aSequenceHasOneOpenEffectAndLeavesNothing() {
-    for (String name : List.of("a", "b", "b", "c")) {
+    for (String name : List.of("a", "b", "c")) {
       shop.command("busy", "publish", '"' + name + '"');
     }
     assertThatThrownBy(() -> shop.command("busy", "publish", "\"lost\""))
         .hasMessageContaining("no destination named buss");
 
     assertThatThrownBy(() -> shop.command("busy", "publish", "\"a\"")).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> shop.command("busy", "publish", "\"b\"")).isInstanceOf(Refusal.class);
     assertThat(shop.calls()).hasSize(1);
     shop.call("bus", "/a").succeed();
     assertThat(shop.call("bus", "/b").body(String[].class)).containsExactly("b");

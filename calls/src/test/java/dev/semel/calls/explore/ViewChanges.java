@@ -110,7 +110,7 @@ record ViewChanges(Primary primary) {
   private void restart(World next, Snapshot from, Aftermath left) {
     var restart =
         new CallEvent.Restarted(
-            Primary.millisAt(from.tick()), Primary.ADDRESSES.get(from.address()));
+            Primary.millisAt(from.tick()), Primary.ADDRESSES.get(from.address()), false);
     Row row = from.row().restart() != null ? from.row() : from.row().withRestart(restart);
     begin(next, row, left, from.isExcused());
   }

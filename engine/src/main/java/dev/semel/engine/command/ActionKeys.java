@@ -45,6 +45,7 @@ final class ActionKeys {
   private static final int TIMER_BY_NAME = 3;
   private static final int TIMER = 5;
   private static final int STORED_EFFECT = 6;
+  private static final int SCHEDULED_RUN = 7;
 
   private static final byte[] NOTHING = new byte[0];
   private static final long[] NO_HASHES = {};
@@ -236,6 +237,15 @@ final class ActionKeys {
   static Lineage rootOfMessage(long sendersRoot, long call, boolean forked) {
     return root(Digests.newHead().int8(MESSAGE).int64(sendersRoot).int64(call))
         .with(forked, NO_HASHES, Lineage.NO_CALL);
+  }
+
+  /**
+   * The root of a schedule's run, whose input is the time for which it runs. Another history may
+   * have skipped other times, so the number of runs before it would give it another time's keys.
+   */
+  static Lineage rootOfScheduledRun(long secret, AppKey appKey, String command, byte[] due) {
+    ByteWriter out = Digests.newHead().int8(SCHEDULED_RUN).int64(secret);
+    return root(out.bytes(appKey.prefix()).text(command).bytes(due));
   }
 
   /** The chain that an outcome goes on with. */

@@ -67,6 +67,9 @@ record DecisionWriter(
       noteStoring(run, commandId);
     }
     writeRecords(decision, pins);
+    for (int i = 0; i < decision.keptNames().size(); i++) {
+      run.onceNames().keep(decision.keptNames().get(i));
+    }
     ListChange listChange = run.listChange();
     if (listChange != null) {
       listChange.write(pending);
@@ -142,7 +145,8 @@ record DecisionWriter(
             run.keptNames(),
             followOns == null ? 0 : followOns.earliestMillis(),
             run.restartMillis(),
-            keys.mayTimersDiffer());
+            keys.mayTimersDiffer(),
+            run.timingOf(change.name()));
       } else {
         timers.unschedule(change);
       }

@@ -1,7 +1,5 @@
 package dev.semel.engine.command;
 
-import dev.semel.api.ReservedNames;
-import dev.semel.app.Decision;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
@@ -63,21 +61,6 @@ record FollowOns(
     return !stableNames && earliestMillis() != 0;
   }
 
-  /**
-   * The chain from which the run draws its keys. A signal, a saga or a workflow goes on in
-   * whichever chain comes last, and the clock decides which time a schedule's next run stands for.
-   * So the lost history may have given these calls other keys, or their keys to other calls. A
-   * forked chain's keys are not trusted to recur. Without stable names none is, and the keys are
-   * best left the same.
-   */
-  Lineage chainFor(Decision<RowRef> decision, Lineage chain) {
-    boolean mayHaveMoved =
-        stableNames
-            && earliestMillis() != 0
-            && decision.records().stream().anyMatch(it -> ReservedNames.dependsOnTiming(it.name()));
-    return mayHaveMoved ? chain.with(true, chain.earlier(), chain.call()) : chain;
-  }
-
   /** The earliest wall time at which a lost history can have made this run, or 0 if none has. */
   long earliestMillis() {
     if (parent == null) {
@@ -104,7 +87,7 @@ record FollowOns(
       return plain.withFields(plain.fields().with(EffectField.LINEAGE, keyless)).with(KEY_TAKEN);
     } else if (parent != null && doubts.isCleared(parent)) {
       return doubts.cleared(plain);
-    } else if (holdsAll || !plain.hasRecurringKey()) {
+    } else if (holdsAll || !plain.hasTrustedKey()) {
       return plain.with(HELD);
     } else if (!stableNames) {
       return plain.with(HELD_FOR_ITS_KEY);
@@ -148,7 +131,7 @@ record FollowOns(
     byte[] stored = pending.read(ledger);
     List<LedgerCall> calls = LedgerCall.decodeRow(stored == null ? new byte[0] : stored);
     for (int i = 0; i < calls.size(); i++) {
-      if (calls.get(i).isSameCall(destination, row.intent())) {
+      if (calls.get(i).isSameCall(destination, row)) {
         EffectProgress fate = calls.remove(i).fate();
         ByteWriter rest = new ByteWriter();
         calls.forEach(call -> call.writeTo(rest));

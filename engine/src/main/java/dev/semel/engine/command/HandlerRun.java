@@ -24,12 +24,14 @@ import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
+import dev.semel.format.effect.ChosenByTiming;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.Shape;
+import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.close.HeldNames;
@@ -94,6 +96,12 @@ final class HandlerRun implements RunOwner<RowRef> {
   /** See {@link EffectField#RESTART_MILLIS}; or 0. */
   private long restartMillis;
 
+  /** Whether timing has chosen the chain of what caused it. */
+  private boolean followsTiming;
+
+  /** Whether it has a twin only because it ends a wait that has. */
+  private boolean hasOnlyWaitsTwin;
+
   private @Nullable Namer namer;
   private @Nullable ActionKeys keys;
   private @Nullable FollowOns followOns;
@@ -150,6 +158,8 @@ final class HandlerRun implements RunOwner<RowRef> {
     live = null;
     inherited = Inherited.NOTHING;
     restartMillis = 0;
+    followsTiming = false;
+    hasOnlyWaitsTwin = false;
     namer = null;
     keys = null;
     followOns = null;
@@ -164,7 +174,52 @@ final class HandlerRun implements RunOwner<RowRef> {
 
   /** Has the rows loaded that a run with a twin needs. */
   void mayHaveTwin(@Nullable FollowOns ofTwin) {
-    followOns = ofTwin;
+    if (ofTwin != null) {
+      followOns = ofTwin;
+      hasOnlyWaitsTwin = false;
+    }
+  }
+
+  /** Takes the doubts of the waits that an earlier start of this run has ended. */
+  void inheritTwinsOfWaits(Twins twins) {
+    int ofWaits = restarts().twinsOfWaits();
+    if (ofWaits == 0) {
+      return;
+    }
+    hasOnlyWaitsTwin = followOns == null && restartMillis == 0;
+    if (followOns == null && (ofWaits & TimerTable.AFTER_RESTORE) != 0) {
+      followOns = twins.ofWait();
+    }
+    if (restartMillis == 0 && (ofWaits & TimerTable.AFTER_RESTART) != 0) {
+      restartMillis = Math.max(1, timers.restart().wallMillis());
+    }
+  }
+
+  void followsTiming(boolean isChosen) {
+    followsTiming = isChosen;
+  }
+
+  /** With no twin there is nothing that its keys could differ from. */
+  private boolean isChosenByTiming() {
+    return (followOns != null || restartMillis != 0)
+        && hasLevel13()
+        && (followsTiming || Timing.mayHaveChosen(decision));
+  }
+
+  /**
+   * What a timer that it schedules stores of that. A doubt that it has from a wait goes to no later
+   * wait, or a signal that is awaited again and again would keep it for good.
+   */
+  Fields<StoredTimer.Field> timingOf(String timer) {
+    Fields<StoredTimer.Field> none = Fields.none();
+    if (isChosenByTiming()) {
+      boolean isDoubtedWait = ReservedNames.isWait(timer) && !hasOnlyWaitsTwin;
+      return none.with(StoredTimer.Field.BY_TIMING, 1)
+          .with(StoredTimer.Field.DOUBTED_WAIT, isDoubtedWait ? 1 : 0);
+    }
+    return restartMillis != 0 && hasLevel13() && requireNonNull(keys).mayTimersDiffer()
+        ? none.with(StoredTimer.Field.BY_TIMING, 1)
+        : none;
   }
 
   void isNamedBy(Namer cause) {
@@ -178,6 +233,7 @@ final class HandlerRun implements RunOwner<RowRef> {
     live = chain;
     inherited = Inherited.of(effect);
     restartMillis = timers.restart().earliestMillis(effect);
+    followsTiming = ChosenByTiming.in(effect.fields()) != ChosenByTiming.NOTHING;
   }
 
   void continuesTrace(String traceparent) {
@@ -326,10 +382,10 @@ final class HandlerRun implements RunOwner<RowRef> {
     return requireNonNull(onceNames);
   }
 
-  /** See {@link OnceNames#keepTaken}. */
-  void keepTakenNames() {
+  /** See {@link OnceNames#keepMet}. */
+  void keepMetNames() {
     if (onceNames != null) {
-      onceNames.keepTaken();
+      onceNames.keepMet(hasLevel13());
     }
   }
 
@@ -365,12 +421,30 @@ final class HandlerRun implements RunOwner<RowRef> {
       join.withId(firstJoinId() + join.id()).addTo(ownFields);
     }
     if (stored != null) {
-      return withOrigin(ownFields.build(), stored.inherited(), restartMillisOf(stored));
+      Fields<EffectField> own =
+          withOrigin(ownFields.build(), stored.inherited(), restartMillisOf(stored));
+      if (!hasLevel13()) {
+        return own;
+      }
+      own = Timing.ofStored(decision.effects().get(index), stored).addTo(own);
+      return Twins.twinMillisOf(stored, outbox.doubts()) == 0 ? afterRestores(own) : own;
     }
     Fields<EffectField> fields = withOrigin(ownFields.build(), inherited, restartMillis);
+    if (isChosenByTiming()) {
+      fields = ChosenByTiming.CHAIN.addTo(fields);
+    }
+    if (parent != null && followOns == null && outbox.doubts().isNew(parent)) {
+      fields = afterRestores(fields);
+    }
     return kept.isWholeKey() && !followsUnknownNames()
         ? fields.with(EffectField.MANY_NAMES, 1)
         : fields;
+  }
+
+  /** It may have the ID of a command from before a restore, whose doubts are not its own. */
+  private Fields<EffectField> afterRestores(Fields<EffectField> fields) {
+    int restores = outbox.doubts().all().size();
+    return restores == 0 ? fields : fields.with(EffectField.AFTER_RESTORES, restores);
   }
 
   /** It is the same in every history, since the name of a join's runs is made from it. */
@@ -482,6 +556,11 @@ final class HandlerRun implements RunOwner<RowRef> {
     return log.featureLevel() >= FeatureLevel.FEWER_CHOICES
         ? null
         : new NotReady(feature + " needs every node of its group to be upgraded");
+  }
+
+  @Override
+  public boolean storesMarks() {
+    return hasLevel13();
   }
 
   @Override

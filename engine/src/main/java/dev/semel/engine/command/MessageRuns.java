@@ -1,6 +1,7 @@
 package dev.semel.engine.command;
 
 import dev.semel.api.Refusal;
+import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.HandlerLimits;
@@ -13,6 +14,7 @@ import dev.semel.engine.message.IncomingMessages;
 import dev.semel.engine.message.Notice;
 import dev.semel.engine.message.OpenMessage;
 import dev.semel.engine.purge.Purges;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.Lineage;
@@ -131,6 +133,7 @@ final class MessageRuns {
     HandlerRun run = runner.begin(message.target(), input, declared.destinations(), restarts);
     run.continuesTrace(message.trace());
     run.receives(message.hops(), message.restartLead(), message.jarReadsReply());
+    run.followsTiming(message.byTiming());
     if (message.handling() != Notice.Handling.RUN) {
       run.mayHaveTwin(twins.since(outbox.doubts().partingMillis(), chainOf(message)));
     }
@@ -203,8 +206,12 @@ final class MessageRuns {
     }
   }
 
-  private static Lineage chainOf(Notice.Message message) {
-    return ActionKeys.rootOfMessage(message.root(), message.ticket().call(), message.forked());
+  private Lineage chainOf(Notice.Message message) {
+    return ReservedNames.isScheduledRun(message.command())
+            && log.featureLevel() >= FeatureLevel.STORED_EFFECTS
+        ? ActionKeys.rootOfScheduledRun(
+            log.secret(), message.target(), message.command(), message.input())
+        : ActionKeys.rootOfMessage(message.root(), message.ticket().call(), message.forked());
   }
 
   private void answer(Notice.Message message, ServiceAnswer answer) {

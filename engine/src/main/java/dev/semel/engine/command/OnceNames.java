@@ -14,7 +14,9 @@ import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OnceNames {
   /** {@code dropped} is null in a group in which no restore has dropped anything. */
-  private record Found(OnceName name, RowRef taken, @Nullable RowRef dropped) {}
+  private record Found(OnceName name, RowRef taken, RowRef kept, @Nullable RowRef dropped) {}
 
   private final PendingState pending;
   private final RunRows rows;
@@ -34,6 +36,9 @@ final class OnceNames {
   private final @Nullable OnceName freed;
 
   private final Map<String, Found> found = new LinkedHashMap<>();
+
+  /** The names that it has found taken, and that would lapse. */
+  private final Set<OnceName> met = new LinkedHashSet<>();
 
   OnceNames(
       PendingState pending,
@@ -50,7 +55,15 @@ final class OnceNames {
 
   boolean isTaken(String text) {
     Found each = found.computeIfAbsent(text, this::find);
-    return rows.read(each.taken) != null && !each.name.equals(freed);
+    if (each.name.equals(freed)) {
+      return false;
+    } else if (rows.read(each.kept) != null) {
+      return true;
+    } else if (rows.read(each.taken) == null) {
+      return false;
+    }
+    met.add(each.name);
+    return true;
   }
 
   private Found find(String text) {
@@ -58,6 +71,7 @@ final class OnceNames {
     return new Found(
         name,
         rows.findOther(name.takenRow()),
+        rows.findOther(name.keptRow()),
         mayBeDropped ? rows.findOther(name.droppedRow()) : null);
   }
 
@@ -85,16 +99,27 @@ final class OnceNames {
         : row.with(EffectProgress.NAME_DROPPED);
   }
 
+  /** Keeps a name taken for good, in the open entry, because a stored effect watches it. */
+  void keep(String text) {
+    pending.write(requireNonNull(found.get(text)).kept, OnceName.value(), Row.PERMANENT);
+  }
+
   /**
-   * Keeps for good the taken names that a failed run has met. Its retries may go on for longer than
-   * a name lasts, and one of them would then emit the action again.
+   * Keeps for good the taken names that a run has met, which is to be tried again. Its retries may
+   * go on for longer than a name lasts, and one of them would then emit the action again. A run
+   * that was left behind has lost its hold on its rows, so this finds them afresh.
+   *
+   * @param hasKeptRows false below level 13, where only a closed call's name can be kept
    */
-  void keepTaken() {
-    for (Found each : found.values()) {
-      if (each.taken.isLoaded()
-          && pending.read(each.taken) != null
-          && each.taken.bucket() != Row.PERMANENT) {
-        pending.write(each.taken, OnceName.value(), Row.PERMANENT);
+  void keepMet(boolean hasKeptRows) {
+    for (OnceName name : met) {
+      if (hasKeptRows) {
+        pending.overwrite(name.keptRow(), OnceName.value());
+      } else {
+        RowRef taken = pending.find(name.takenRow());
+        if (taken.isLoaded() && pending.read(taken) != null && taken.bucket() != Row.PERMANENT) {
+          pending.write(taken, OnceName.value(), Row.PERMANENT);
+        }
       }
     }
   }

@@ -39,12 +39,31 @@ final class Restarts {
 
   private long wholeKeyBucket;
   private boolean hasAwaitedClocks;
+  private int twinsOfWaits;
 
   /** Whether a run that lacks the time may wait for the members' clocks. One may, once. */
   boolean takeWaitForClocks() {
     boolean may = !hasAwaitedClocks;
     hasAwaitedClocks = true;
     return may;
+  }
+
+  /** See {@link Timing#twinsOfEndedWaits}. */
+  int twinsOfWaits() {
+    return twinsOfWaits;
+  }
+
+  /**
+   * Returns whether any of them is new. The run must then start afresh, and a worker be asked anew,
+   * since the origins that it has given out lack that doubt.
+   */
+  boolean addTwinsOfWaits(int twins) {
+    if ((twins & ~twinsOfWaits) == 0) {
+      return false;
+    }
+    twinsOfWaits |= twins;
+    visit = null;
+    return true;
   }
 
   /** The bucket until which every record of the key has been pinned for these runs, or 0. */

@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/applications/one-runner.md.
  */
 final class Runner {
+  /** The end of a run whose decision cannot be taken now. */
+  private record HeldBack(Trigger.OfCommand command, String why) {}
+
+  /** The end of a run that has learnt of a twin only by its decision. */
+  private record Afresh() {}
+
   private final DecisionLog log;
   private final GroupClock clock;
   private final PendingState pending;
@@ -89,19 +95,34 @@ final class Runner {
    * thread tells the trigger.
    */
   void run(HandlerRun run, Trigger trigger) {
-    switch (attempt(run, trigger)) {
+    run.inheritTwinsOfWaits(writer.twins());
+    end(run, trigger, attempt(run, trigger));
+    run.clear();
+    spare = run;
+  }
+
+  /** Every run ends here, even one that is left behind. */
+  private void end(HandlerRun run, Trigger trigger, @Nullable Object end) {
+    if (end != null && mayBeRetried(run, trigger, end)) {
+      run.keepMetNames();
+    }
+    switch (end) {
       case null -> decide(run, trigger);
+      case HeldBack(Trigger.OfCommand command, String why) -> command.onHeldBack(why);
+      case Afresh _ -> {
+        RowRef signal = pending.newSignal();
+        trigger.onNeedsRow(signal, run.rows());
+        pending.raise(signal);
+      }
       case Parked parked -> trigger.onNeedsRow(parked.signal, run.rows());
       case Refused(Refusal refusal, byte[] reply) -> trigger.onRefused(refusal, reply);
       case NotReady why -> trigger.onNotReady(why);
       case MalformedInput malformed -> trigger.onMalformed(malformed);
       case Object cause -> trigger.onFailed((Throwable) cause);
     }
-    run.clear();
-    spare = run;
   }
 
-  /** Returns null if there is a decision to take; or else a {@link Refused} or a throwable. */
+  /** Returns null if there is a decision to take; or else how the run has ended. */
   private @Nullable Object attempt(HandlerRun run, Trigger trigger) {
     Purge purge = run.purge();
     if (purge != null && !purge.isSwept() && !(trigger instanceof Trigger.OfQuery)) {
@@ -121,26 +142,36 @@ final class Runner {
       return new Hung(nameOf(run, trigger), "ran for too long and was stopped");
     }
     end = withRowsChecked(run, end);
-    if (end != null && mayFailAgain(run, end)) {
-      run.keepTakenNames();
+    if (end != null) {
+      return end;
     }
-    return end;
+    return run.restarts().addTwinsOfWaits(Timing.twinsOfEndedWaits(run.decision(), pending))
+        ? new Afresh()
+        : admit(run, trigger);
+  }
+
+  private static @Nullable HeldBack admit(HandlerRun run, Trigger trigger) {
+    if (trigger instanceof Trigger.OfCommand command) {
+      String whyNot = command.whyNot(run.decision());
+      return whyNot == null ? null : new HeldBack(command, whyNot);
+    }
+    return null;
   }
 
   private void onLeftBehind(HandlerRun run, Trigger trigger) {
     bars.onLeftBehind(nameOf(run, trigger), run.key(), run::hasWoken);
-    trigger.onFailed(new Hung(nameOf(run, trigger), "could not be stopped, and is barred"));
+    end(run, trigger, new Hung(nameOf(run, trigger), "could not be stopped, and is barred"));
   }
 
   private static String nameOf(HandlerRun run, Trigger trigger) {
     return trigger.kind() + " " + trigger.handlerName() + " of " + run.appKey().app();
   }
 
-  /** A refusal is final, except in an outcome handler or of a webhook's event. */
-  private static boolean mayFailAgain(HandlerRun run, Object end) {
+  /** Whether the same work may run again much later. */
+  private static boolean mayBeRetried(HandlerRun run, Trigger trigger, Object end) {
     return end instanceof Refused
-        ? run.parent() != null || run.transaction().eventId().isPresent()
-        : !(end instanceof NotReady || end instanceof Parked);
+        ? !run.transaction().isRefusalFinal(trigger.handlerName())
+        : !(end instanceof Parked || end instanceof Afresh);
   }
 
   /** However the handler has ended, that counts only if it had every row and the time. */
@@ -204,11 +235,6 @@ final class Runner {
     if (parent != null) {
       writer.write(run, parent.commandId());
     } else if (trigger instanceof Trigger.OfCommand command) {
-      String whyNot = command.whyNot(decision);
-      if (whyNot != null) {
-        command.onHeldBack(whyNot);
-        return;
-      }
       boolean needsKeys = decision.needsKeys();
       long commandId =
           needsKeys || decision.stores() || command.needsId()
@@ -227,9 +253,8 @@ final class Runner {
     TimerRoots roots =
         decision.timers().isEmpty() ? TimerRoots.BY_COMMAND : TimerRoots.of(log, clock);
     boolean followsOutcome = run.parent() != null;
-    FollowOns twin = run.followOns();
-    Lineage own = twin == null ? chain : twin.chainFor(decision, chain);
     run.drawWith(
-        new ActionKeys(pending, outbox, roots, run.appKey(), own, live, followsOutcome, decision));
+        new ActionKeys(
+            pending, outbox, roots, run.appKey(), chain, live, followsOutcome, decision));
   }
 }

@@ -274,6 +274,7 @@ public final class Timers {
       }
       HandlerRun run = runner.begin(appKey, timer.input(), declared.destinations(), restarts);
       run.fires(timers.restartMillis(timer, row.due()));
+      run.followsTiming(timer.fields().number(StoredTimer.Field.BY_TIMING) != 0);
       long twinMillis = timers.twinMillis(timer, row.due());
       run.mayHaveTwin(twinMillis == 0 ? null : twins.since(twinMillis, root()));
       runner.run(run, this);

@@ -81,16 +81,15 @@ record Twins(
   /**
    * For an effect that has waited in a record. Any run of a history that a later restore left
    * behind may have emitted it. And if the run that stored it has a twin, that may have stored it
-   * under another name.
+   * under another name. Otherwise it has no twin, whichever run emits it.
    *
    * @param own what the emitting run has by itself
    */
   @Nullable FollowOns ofStored(@Nullable FollowOns own, RunOrigin stored) {
     RestoreDoubts doubts = outbox.doubts();
-    long sharedMillis = stored.restores() < doubts.all().size() ? doubts.partingMillis() : 0;
-    long millis = RunOrigin.earlier(stored.twinMillis(), sharedMillis);
+    long millis = twinMillisOf(stored, doubts);
     if (millis == 0 || doubts.all().isEmpty()) {
-      return own;
+      return null;
     }
     return new FollowOns(
         doubts,
@@ -102,6 +101,17 @@ record Twins(
         RunOrigin.earlier(millis, own == null ? 0 : own.earliestMillis()),
         limits.stableNames(),
         /* holdsAll= */ stored.twinMillis() != 0);
+  }
+
+  /** From when a lost history can have emitted an effect with this origin, or 0 if none can. */
+  static long twinMillisOf(RunOrigin stored, RestoreDoubts doubts) {
+    long sharedMillis = stored.restores() < doubts.all().size() ? doubts.partingMillis() : 0;
+    return RunOrigin.earlier(stored.twinMillis(), sharedMillis);
+  }
+
+  /** For a run that ends a wait which a run with a twin has opened. */
+  FollowOns ofWait() {
+    return ofFirstRun(outbox.doubts().partingMillis(), null);
   }
 
   /**

@@ -112,6 +112,8 @@ final class WorkerRuns {
    */
   Object run(Worker.Task task, Transaction tx, Visit visit, List<String> kept) {
     if (visit.reply instanceof Worker.Unavailable(String why)) {
+      // The worker may have hung after it was told of these names, so this run has met them.
+      visit.onceNames.forEach(tx::hasEmitted);
       throw new NotReady(why);
     } else if (visit.reply instanceof Worker.Ran ran) {
       if (holds(ran, task, tx, visit)) {

@@ -28,6 +28,7 @@ public sealed interface Notice {
    *
    * @param root with the ticket's call, it names the message in every history
    * @param forked as in {@link dev.semel.format.effect.Lineage}
+   * @param byTiming see {@link dev.semel.format.effect.ChosenByTiming#CHAIN}
    * @param hops 1, and 1 more for each message whose command has led to this one
    * @param restartLead since when a history that was lost when every member restarted may have sent
    *     it, as {@link dev.semel.format.entry.FullRestart#leadOf} gives it
@@ -42,6 +43,7 @@ public sealed interface Notice {
       byte[] input,
       long root,
       boolean forked,
+      boolean byTiming,
       int hops,
       Handling handling,
       int restartLead,

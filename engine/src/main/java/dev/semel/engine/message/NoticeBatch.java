@@ -41,6 +41,9 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
   /** The next may have all of them. Level 9 would take such a list for one that lacks none. */
   private static final Ticket OF_ALL_EPOCHS = new Ticket(0, 0, 4);
 
+  /** A failure with this one says that timing chose the chain of the message after it. */
+  private static final Ticket OF_TIMING = new Ticket(0, 0, 5);
+
   /** The notices that start each of a sender's batches. */
   static byte[] preamble(Epochs epochs) {
     ByteWriter out = new ByteWriter();
@@ -71,7 +74,7 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
     Epochs epochs = Epochs.NONE;
     List<Notice> notices = new ArrayList<>(4);
     while (in.hasMore()) {
-      switch (read(in, "", false)) {
+      switch (read(in, "", false, false)) {
         case Notice.Failure it when it.ticket().equals(OF_RESTART) ->
             epochs = new Epochs(0, List.of(new Epochs.Epoch(Long.parseLong(it.why()), 0)));
         case Notice.Answer it
@@ -89,6 +92,9 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
     }
     if (notice instanceof Notice.Message message && !message.trace().isEmpty()) {
       write(new Notice.Failure(OF_TRACE, message.trace(), false), out);
+    }
+    if (notice instanceof Notice.Message message && message.byTiming()) {
+      write(new Notice.Failure(OF_TIMING, "", false), out);
     }
     Ticket ticket = notice.ticket();
     out.varint(ticket.group()).varint(ticket.sequence()).int64(ticket.call());
@@ -116,7 +122,7 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
     return ServiceAnswer.ofStatus(in.varint32(), in.bytes(), in.bool());
   }
 
-  private static Notice read(ByteReader in, String trace, boolean jarReadsReply) {
+  private static Notice read(ByteReader in, String trace, boolean jarReadsReply, boolean byTiming) {
     Ticket ticket = new Ticket(in.varint32(), in.varint(), in.int64());
     int tag = in.int8();
     return switch (tag) {
@@ -128,6 +134,7 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
               in.bytes(),
               in.int64(),
               in.bool(),
+              byTiming,
               in.varint32(),
               in.oneOf(HANDLINGS),
               in.int8(),
@@ -138,9 +145,11 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
       case 2 -> {
         Notice.Failure failure = new Notice.Failure(ticket, in.text(), in.bool());
         if (ticket.equals(OF_JAR)) {
-          yield read(in, trace, true);
+          yield read(in, trace, true, byTiming);
+        } else if (ticket.equals(OF_TIMING)) {
+          yield read(in, trace, jarReadsReply, true);
         }
-        yield ticket.equals(OF_TRACE) ? read(in, failure.why(), jarReadsReply) : failure;
+        yield ticket.equals(OF_TRACE) ? read(in, failure.why(), jarReadsReply, byTiming) : failure;
       }
       case 3 -> new Notice.Closed(ticket);
       case 4 -> new Notice.Reminder(ticket);

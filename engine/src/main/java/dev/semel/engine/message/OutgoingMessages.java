@@ -3,6 +3,7 @@ package dev.semel.engine.message;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.GroupField;
+import dev.semel.format.effect.ChosenByTiming;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -370,6 +371,7 @@ public final class OutgoingMessages {
         effect.intent().body(),
         lineage.rootHigh(),
         lineage.forked(),
+        ChosenByTiming.in(effect.fields()) != ChosenByTiming.NOTHING,
         row.hop(),
         handlingOf(row),
         restart.leadOf(effect),

@@ -504,8 +504,8 @@ final class RestoreLedger {
       ByteWriter value =
           rows.computeIfAbsent(new RowKey(LedgerCall.rowKey(row)), _ -> new ByteWriter());
       if (value.size() < MOST_ROW_BYTES) {
-        new LedgerCall(call.destination.name(), row.intent().head(), row.intent().body(), fate)
-            .writeTo(value);
+        String head = LedgerCall.headOf(row, restored.featureLevel());
+        new LedgerCall(call.destination.name(), head, row.intent().body(), fate).writeTo(value);
       }
     }
     return rows;

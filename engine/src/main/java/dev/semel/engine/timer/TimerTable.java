@@ -2,6 +2,7 @@ package dev.semel.engine.timer;
 
 import dev.semel.format.AppKey;
 import dev.semel.format.DueKind;
+import dev.semel.format.Fields;
 import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.timer.StoredTimer;
@@ -33,6 +34,12 @@ public final class TimerTable {
   // The parts of the index.
   private static final int WAITING = 0;
   private static final int STUCK = 1;
+
+  // The bits of twinsOfWait.
+  public static final int AFTER_RESTORE = 1;
+  public static final int AFTER_RESTART = 2;
+
+  private static final int PLACE_BYTES = 1 + Long.BYTES;
 
   private final PendingState pending;
   private final OrderedRows names;
@@ -166,7 +173,25 @@ public final class TimerTable {
   /** Returns the timer's <i>place</i>, which is the value of its name's row. */
   private byte[] add(int part, long millis, byte[] id, StoredTimer timer) {
     queues[part].add(millis, id, timer.encode());
-    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) part).putLong(millis).array();
+    int twins = twinsOfWait(timer.fields());
+    ByteBuffer place = ByteBuffer.allocate(PLACE_BYTES + (twins == 0 ? 0 : 1));
+    place.put((byte) part).putLong(millis);
+    return (twins == 0 ? place : place.put((byte) twins)).array();
+  }
+
+  private static int twinsOfWait(Fields<StoredTimer.Field> fields) {
+    return fields.number(StoredTimer.Field.DOUBTED_WAIT) == 0
+        ? 0
+        : (fields.number(StoredTimer.Field.TWIN_MILLIS) == 0 ? 0 : AFTER_RESTORE)
+            | (fields.number(StoredTimer.Field.RESTART_MILLIS) == 0 ? 0 : AFTER_RESTART);
+  }
+
+  /**
+   * Which kinds of lost history may have ended a {@link StoredTimer.Field#DOUBTED_WAIT}, from the
+   * value of its name's row. That is all that a run which ends the wait has read.
+   */
+  public static int twinsOfWait(byte @Nullable [] place) {
+    return place == null || place.length == PLACE_BYTES ? 0 : place[PLACE_BYTES];
   }
 
   private DeferringQueue queueAt(byte[] place) {

@@ -193,6 +193,8 @@ public final class TimerWriter {
    *     schedules it, or 0 if none can have
    * @param restartRunMillis the same, for a history that was lost when every member restarted
    * @param forked whether the chain of that run is forked
+   * @param timing its {@link StoredTimer.Field#BY_TIMING} and {@link
+   *     StoredTimer.Field#DOUBTED_WAIT}
    */
   public void schedule(
       TimerChange<RowRef> change,
@@ -200,11 +202,11 @@ public final class TimerWriter {
       KeptNames kept,
       long twinRunMillis,
       long restartRunMillis,
-      boolean forked) {
+      boolean forked,
+      Fields<StoredTimer.Field> timing) {
     // One that is due already queues behind the others, so a chain that catches up starves none.
     long dueMillis = Math.max(change.dueMillis(), reachedMillis + 1);
-    Fields<StoredTimer.Field> fields =
-        Fields.<StoredTimer.Field>none().with(StoredTimer.Field.KEPT, kept.encode());
+    Fields<StoredTimer.Field> fields = timing.with(StoredTimer.Field.KEPT, kept.encode());
     if (!outbox.doubts().all().isEmpty()) {
       fields = fields.with(StoredTimer.Field.RESTORES, outbox.doubts().all().size());
     }

@@ -44,6 +44,10 @@ public enum EffectField implements Fields.Field {
   JOIN(72),
   /** 1 if an effect of a sequence or a saga has led to it, so that other commands may have too. */
   SHARED(73),
+  /** See {@link ChosenByTiming}. Only a run that may have a twin sets it. */
+  BY_TIMING(74),
+  /** How many {@link RestoreDoubts} there were, if its chain {@link RestoreDoubts#isNew}. */
+  AFTER_RESTORES(75),
   ;
 
   private final int tag;

@@ -93,7 +93,14 @@ public record EffectRow(
     return new Shape(own == null ? "" : own.method(), headers);
   }
 
-  /** Whether its key is sure to be the same in every history, whatever its body is there. */
+  /** Whether a lost history that made this call is sure to have given it the same key. */
+  public boolean hasTrustedKey() {
+    ChosenByTiming chosen = ChosenByTiming.in(fields);
+    return hasRecurringKey()
+        && (hasOnceKey() ? chosen != ChosenByTiming.NAME : chosen == ChosenByTiming.NOTHING);
+  }
+
+  /** Whether its name, or its place in its chain, gives it its key whatever its body is. */
   public boolean hasRecurringKey() {
     Lineage lineage = Lineage.of(fields);
     return intent.hasChosenKey()

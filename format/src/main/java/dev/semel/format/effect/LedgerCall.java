@@ -2,6 +2,7 @@ package dev.semel.format.effect;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ import java.util.List;
  * row of {@link SystemTable#LEDGER} lists those of one command, until its handlers have emitted
  * them again.
  *
- * @param head see {@link Intent#head}
+ * @param head see {@link #headOf}
  * @param fate its answer, or why that is unknown
  */
 public record LedgerCall(String destination, String head, byte[] body, EffectProgress fate) {
@@ -41,10 +42,22 @@ public record LedgerCall(String destination, String head, byte[] body, EffectPro
     return SystemTable.LEDGER.key().varint(effect.commandId()).toArray();
   }
 
-  public boolean isSameCall(String otherDestination, Intent intent) {
+  /**
+   * {@link Intent#head}, and from level 13 the call's once name. A chain emits the stored calls of
+   * other commands too, and only their names tell equal ones apart.
+   */
+  public static String headOf(EffectRow call, int featureLevel) {
+    OnceName name = call.onceName();
+    return name == null || featureLevel < FeatureLevel.STORED_EFFECTS
+        ? call.intent().head()
+        : call.intent().head() + "\n\n%016x%016x".formatted(name.high(), name.low());
+  }
+
+  public boolean isSameCall(String otherDestination, EffectRow call) {
     return destination.equals(otherDestination)
-        && head.equals(intent.head())
-        && Arrays.equals(body, intent.body());
+        && Arrays.equals(body, call.intent().body())
+        && (head.equals(call.intent().head())
+            || head.equals(headOf(call, FeatureLevel.STORED_EFFECTS)));
   }
 
   /** A row is its calls, one after another. */

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * An action that an application key emits once, as a hash of that key and the action's name. The
  * text is stored nowhere, so a purge has nothing to erase. What is hashed must never change.
  *
- * <p>A name has two rows, of which only the presence counts. {@link #takenRow} is permanent while
- * an effect holds the name, and gets a lifetime when that closes. {@link #droppedRow} says that a
- * history which a restore dropped has emitted the name.
+ * <p>A name has three rows, of which only the presence counts. {@link #takenRow} is permanent while
+ * an effect holds the name, and gets a lifetime when that closes. {@link #keptRow} keeps it taken
+ * for good, and only a withdrawal removes that. {@link #droppedRow} says that a history which a
+ * restore dropped has emitted the name.
  */
 public record OnceName(long high, long low) {
   private static final int TAKEN = 0;
   private static final int DROPPED = 1;
+  private static final int KEPT = 2;
   private static final byte[] TABLE = SystemTable.ONCE_NAMES.key().toArray();
   private static final byte[] NOTHING = new byte[0];
 
@@ -33,20 +35,24 @@ public record OnceName(long high, long low) {
     return stored.length == 0 ? null : readFrom(ByteBuffer.wrap(stored));
   }
 
-  /** The name that either of its rows is for, or null if the row is of another table. */
+  /** The name that any of its rows is for, or null if the row is of another table. */
   public static @Nullable OnceName ofRow(byte[] rowKey) {
     return Arrays.mismatch(rowKey, TABLE) == TABLE.length
         ? readFrom(ByteBuffer.wrap(rowKey).position(TABLE.length))
         : null;
   }
 
-  /** The value of either row. */
+  /** The value of each row. */
   public static byte[] value() {
     return new byte[] {1};
   }
 
   public byte[] takenRow() {
     return writeTo(SystemTable.ONCE_NAMES.key()).int8(TAKEN).toArray();
+  }
+
+  public byte[] keptRow() {
+    return writeTo(SystemTable.ONCE_NAMES.key()).int8(KEPT).toArray();
   }
 
   public byte[] droppedRow() {

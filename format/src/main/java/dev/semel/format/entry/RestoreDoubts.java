@@ -87,7 +87,13 @@ public record RestoreDoubts(List<Doubt> all) {
   /** Whether another history may have gone on with this effect's chain. */
   public boolean covers(EffectRow row) {
     return !all.isEmpty()
-        && (row.commandId() <= all.getLast().throughCommandId || twinMillis(row) != 0);
+        && (row.commandId() <= all.getLast().throughCommandId || twinMillis(row) != 0)
+        && !isNew(row);
+  }
+
+  /** Whether its chain began with an effect that was stored after all of these, with no twin. */
+  public boolean isNew(EffectRow row) {
+    return !all.isEmpty() && row.fields().number(EffectField.AFTER_RESTORES) == all.size();
   }
 
   /** Whether more than one of these restores has left such a history behind. */

@@ -38,6 +38,10 @@ public record StoredTimer(
     FORKED(7),
     /** As {@link #TWIN_MILLIS}, for a history that was lost when every member restarted. */
     RESTART_MILLIS(8),
+    /** 1 if timing may have given it another root than its twin has. No key depends on it. */
+    BY_TIMING(9),
+    /** 1 if it is a signal's wait, which a lost history may have ended in the run that began it. */
+    DOUBTED_WAIT(10),
     ;
 
     private final int tag;

@@ -26,9 +26,13 @@ public record HeldNames(PendingState pending, GroupClock clock, Duration retenti
 
   public void onClosing(EffectRow row) {
     OnceName name = row.onceName();
-    if (name != null) {
-      byte[] value = freedBy(row) == null ? OnceName.value() : null;
-      pending.overwrite(name.takenRow(), value, clock.bucketFor(retention));
+    if (name == null) {
+      return;
+    } else if (freedBy(row) == null) {
+      pending.overwrite(name.takenRow(), OnceName.value(), clock.bucketFor(retention));
+    } else {
+      pending.overwrite(name.takenRow(), null);
+      pending.overwrite(name.keptRow(), null);
     }
   }
 }

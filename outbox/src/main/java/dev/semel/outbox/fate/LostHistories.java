@@ -190,9 +190,13 @@ public record LostHistories(
             .reasons()
             .getOrDefault(Hold.RESTART, "")
             .endsWith(STORED_KEYS_TOO_OLD);
+    // One that was emitted before the restart is the same row in both histories.
+    boolean mayKeyDiffer =
+        row.fields().number(EffectField.RESTART_MILLIS) != 0 && !row.hasTrustedKey();
     return new Restarted(
         wereKeysTooOld ? 0 : restart.sinceMillis(row, releasedOp()),
-        mayHaveGoneElsewhere(row) ? ELSEWHERE : destinationState.keyScope());
+        mayHaveGoneElsewhere(row) ? ELSEWHERE : destinationState.keyScope(),
+        mayKeyDiffer);
   }
 
   /** Logs the hold that asks an operator for a release, and returns its reason. */

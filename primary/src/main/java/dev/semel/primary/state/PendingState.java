@@ -225,7 +225,7 @@ public final class PendingState {
     fetcher.onLoaded(ref);
   }
 
-  /** As {@link #write}, for a permanent row that is known to exist, and so need not be loaded. */
+  /** As {@link #write}, for a row that is permanent if it exists, and so need not be loaded. */
   public void overwrite(byte[] key, byte @Nullable [] value) {
     overwrite(key, value, Row.PERMANENT);
   }

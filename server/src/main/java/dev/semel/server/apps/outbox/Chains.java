@@ -1,6 +1,7 @@
 package dev.semel.server.apps.outbox;
 
 import dev.semel.api.Effect;
+import dev.semel.api.OnceMarks;
 import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
@@ -58,6 +59,12 @@ final class Chains {
     for (int i = 0; i < calls.size(); i++) {
       emit(tx, prefix + "." + i, calls.get(i));
     }
+    // A follower cannot read a record, so its name must not lapse before its turn.
+    ChainedCall.withFollowers(calls).stream()
+        .skip(calls.size())
+        .map(ChainedCall::once)
+        .filter(Objects::nonNull)
+        .forEach(name -> OnceMarks.watch(tx, name));
   }
 
   void answered(Transaction tx, Outcome outcome) {
@@ -96,6 +103,7 @@ final class Chains {
         end(tx, Objects.requireNonNull(call.name()), OutcomeReport.TAKEN);
         continue;
       }
+      unwatch(tx, call);
       String place = prefix + "." + i;
       try {
         if (call.isFilled()) {
@@ -124,9 +132,16 @@ final class Chains {
 
   private void skip(Transaction tx, List<ChainedCall> calls) {
     for (ChainedCall call : ChainedCall.withFollowers(calls)) {
+      unwatch(tx, call);
       if (call.name() != null) {
         end(tx, call.name(), OutcomeReport.SKIPPED);
       }
+    }
+  }
+
+  private static void unwatch(Transaction tx, ChainedCall follower) {
+    if (follower.once() != null) {
+      OnceMarks.unwatch(tx, follower.once());
     }
   }
 

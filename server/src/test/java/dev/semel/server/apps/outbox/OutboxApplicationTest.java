@@ -294,6 +294,33 @@ class OutboxApplicationTest {
         .hasMessageContaining("already emitted the action refund 7");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerWatchesItsNameUntilItsTurn(boolean succeeds) {
+    transact(
+        "{'effects': [{'destination': 'mail', 'path': '/ask', 'then': [{'destination': 'mail',"
+            + " 'then': [{'name': 'a', 'destination': 'bank', 'once': 'refund'}]}]},"
+            + " {'destination': 'bank', 'path': '/by-hand', 'name': 'b', 'once': 'other'}]}");
+    semel.call("bank", "/by-hand").succeed();
+    transact("{'effects': [{'destination': 'bank', 'path': '/by-hand', 'once': 'refund'}]}");
+    semel.call("bank", "/by-hand").succeed();
+    semel.advance(Duration.ofDays(30));
+
+    List<Call> calls = semel.settle(it -> answer(it, succeeds));
+    semel.advance(Duration.ofDays(30));
+
+    assertThat(calls).noneMatch(it -> it.destination().equals("bank"));
+    transact("{'effects': [{'destination': 'bank', 'once': 'other'}]}");
+  }
+
+  private static void answer(Call call, boolean succeeds) {
+    if (succeeds) {
+      call.succeed();
+    } else {
+      call.refuse(402, "{}");
+    }
+  }
+
   @Test
   void aFollowerWhoseActionWasTakenMeanwhileIsSkippedAndSaysSo() {
     String chain =
