@@ -55,6 +55,7 @@
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A node restarted with a misspelt table for the outbox](applications/misspelt-outbox-table-starts-a-node.md) | fixed |
 | [A node that lacked a new route dropped its events](applications/unrouted-event-is-lost-in-a-roll.md) | fixed |
+| [A once name that waited in a sequence could be used again](applications/queued-name-can-be-used-again.md) | fixed |
 | [A paused machine repeated a keyed call after two backups had just died](applications/fresh-absence-pays-twice.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
@@ -305,6 +306,7 @@
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
 | [A node's restart let two equal repeats pass](effects/restart-lets-equal-repeats-pass.md) | fixed |
+| [A once name lapsed while something still needed it](effects/once-name-lapses-while-it-is-needed.md) | fixed |
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
 | [A paid call read as refused after all disks were put back](effects/paid-call-is-refused-after-snapshots.md) | fixed |
 | [A paid key is withdrawn after a rename](effects/paid-key-is-withdrawn-after-a-rename.md) | fixed |
@@ -683,6 +685,7 @@
 | [A message's call acted twice after two restores](restore/restored-message-books-twice.md) | fixed |
 | [A new effect took a lost one's outcome after every disk was put back](restore/new-effect-takes-a-lost-ones-outcome.md) | fixed |
 | [A new history borrowed the damaged part that its restore had avoided](restore/new-history-borrows-a-damaged-part.md) | fixed |
+| [A new queued call took a dropped call's outcome](restore/new-queued-call-takes-a-dropped-calls-outcome.md) | fixed |
 | [A node on a copy of the archive split it](restore/node-on-a-copy-splits-the-archive.md) | fixed |
 | [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
 | [A purge made a dropped event count as taken](restore/purge-acknowledges-a-dropped-event.md) | fixed |
@@ -708,6 +711,7 @@
 | [A restored effect repeated an action of another history](restore/restored-effect-repeats-another-history.md) | fixed |
 | [A retry's timer booked twice after a second restore](restore/retrys-timer-books-twice-after-a-second-restore.md) | fixed |
 | [A returning primary reported a false lag of the archive](restore/returning-primary-reports-a-false-lag.md) | fixed |
+| [A schedule's run took an earlier time's answer after a restore](restore/schedule-takes-an-earlier-times-answer.md) | fixed |
 | [A second detachment under an old name was invisible](restore/reused-detachment-name-passes-for-complete.md) | fixed |
 | [A second restore drew wrong conclusions from the first](restore/second-restore-misreads-the-first.md) | fixed |
 | [A second restore ignored the `detached` line that the first had lacked](restore/second-restore-ignores-the-detached-line.md) | fixed |
@@ -717,6 +721,7 @@
 | [A shut-out cluster's next primary fenced its successor out](restore/next-primary-shows-an-unarchived-lift.md) | fixed |
 | [A slow bucket outlasted a take-over's drain](restore/slow-bucket-outlasts-the-drain.md) | fixed |
 | [A standby of a lost history took over as complete](restore/standby-of-a-lost-history-counts-as-complete.md) | fixed |
+| [A stored call acted twice after every disk was put back](restore/stored-call-acts-twice-after-disks-are-put-back.md) | fixed |
 | [A stray segment hid the archive's end](restore/stray-segment-hides-the-end.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
 | [A take-over from a standby could borrow a damaged part](restore/standby-borrows-a-damaged-part.md) | fixed |

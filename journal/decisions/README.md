@@ -79,6 +79,7 @@
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
 | [A destination says which headers of its answers are kept](effects/an-answers-headers.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
+| [A once name lasts while anything needs it](effects/a-name-lasts-while-it-is-needed.md) | in force |
 | [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
 | [A reply is final only if it is listed for its operation](effects/final-only-if-listed.md) | in force |
 | [A reply is final only if the provider then does nothing more](effects/final-means-nothing-more.md) | in force |
@@ -196,6 +197,7 @@
 
 | Page | Status |
 |---|---|
+| [A key that timing chose is never trusted](restore/keys-that-timing-chose.md) | in force |
 | [A name that a listing lacks proves nothing](restore/listings-prove-nothing.md) | in force |
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
 | [A standby that repeats no call](restore/standby.md) | in force |
