@@ -18,4 +18,4 @@ Status: fixed.
 | Ask the receiver with each effect's body | It changes the protocol, and two effects may have equal bodies. |
 | **Compare with the number at the restart** | Chosen. It needs feature level 13, and one commit before a destination's first call after such a restart. |
 
-**Test.** `UncertainEffectsTest.norWhenItsGroupHasCaughtUpWithTheLostSequences`, whose three cases all failed before the fix.
+**Test.** `UncertainEffectsTest.norWhenItsGroupHasCaughtUpWithTheLostSequences`, whose three cases all failed before the fix. Planted mistake 26l.

@@ -27,4 +27,4 @@ Status: in force.
 
 The tags and a schedule's new keys need feature level 13. A scheduled run that a lost history made below that level has another key when it is made again, and is held.
 
-**Tests.** `SwappedRunsTest` and `QueuedAfterARestoreTest`, with the planted mistakes 85k to 85m.
+**Tests.** `SwappedRunsTest` and `QueuedAfterARestoreTest`, with the planted mistakes 85l to 85n.
