@@ -15,11 +15,11 @@
   </properties>
 
   <dependencies>
-    <!-- The node and the test kit bring it, so no jar needs to. -->
+    <!-- The oracle of CronExpressionTest. -->
     <dependency>
       <groupId>com.cronutils</groupId>
       <artifactId>cron-utils</artifactId>
-      <optional>true</optional>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,9 +1,8 @@
-import { type CronExpression, CronExpressionParser } from "cron-parser";
-import { messageOf, Refusal } from "./errors.js";
+import { CronExpression } from "./cron-expression.js";
+import { messageOf } from "./errors.js";
 
-const VALUE = "(\\d{1,2}|[A-Za-z]{3})";
-const ITEM = `(${VALUE}|(\\*|${VALUE}-${VALUE})(/\\d{1,2})?)`;
-const FIELD = new RegExp(`^${ITEM}(,${ITEM}){0,59}$`);
+/** Node.js takes more names of three letters than the zones' database has, and by BST it means Bangladesh. */
+const ABBREVIATION = /^(?!UTC|UCT|GMT|[CEMW]ET|[EMH]ST|PRC|RO[CK])[a-z]{3}$/i;
 const DAY = 86_400_000;
 
 /** A format takes long to make. Only valid zones get one. */
@@ -13,66 +12,61 @@ const FORMATS = new Map<string, Intl.DateTimeFormat>();
 export class CronTimes {
   readonly #wallTimes: CronExpression;
   readonly #format: Intl.DateTimeFormat;
-  readonly #isHourly: boolean;
 
   /** Throws a `Refusal` that says what is wrong. */
   constructor(
-    private readonly text: string,
-    zone: string,
+    text: string,
+    private readonly zone: string,
   ) {
-    const fields = text.trim().split(/ +/);
-    if (fields.length !== 5) throw this.#invalid("it needs five fields: minute, hour, day, month and weekday");
-    for (const field of fields) {
-      if (!FIELD.test(field)) throw this.#invalid(`${field} is none of *, 5, MON, 1-5, */15 or a list of such`);
-    }
-    if (fields[2] !== "*" && fields[4] !== "*") {
-      throw this.#invalid("programs differ on a day together with a weekday, so make one of them *");
-    }
-    // Sunday is both 0 and 7, and libraries differ on which its name means.
-    const numbered = fields.join(" ").replace(/-SUN/gi, "-7").replace(/SUN/gi, "0");
+    this.#wallTimes = new CronExpression(text);
     try {
-      this.#wallTimes = CronExpressionParser.parse(numbered, { tz: "UTC" });
       if (typeof zone !== "string") throw new TypeError("it needs a time zone");
       this.#format =
         FORMATS.get(zone) ?? new Intl.DateTimeFormat("en-US", { timeZone: zone, timeZoneName: "longOffset" });
     } catch (thrown) {
-      throw this.#invalid(messageOf(thrown));
+      throw this.#wallTimes.invalid(messageOf(thrown));
     }
     FORMATS.set(this.#format.resolvedOptions().timeZone, this.#format);
-    this.#isHourly = fields[1] === "*";
+  }
+
+  /** Refuses what only a stored series may have. */
+  checkAsNew(): void {
+    this.#wallTimes.checkAsNew();
+    if (ABBREVIATION.test(this.zone)) {
+      throw this.#wallTimes.invalid(`${this.zone} can mean several zones; name one such as Europe/London`);
+    }
+  }
+
+  /**
+   * Where the present rules put a time whose wall time was worked out with this offset, unless that is earlier. A
+   * schedule for every hour keeps its pace instead, as it does in daylight time.
+   */
+  nowAt(time: number, offset: number): number {
+    return this.#wallTimes.isHourly ? time : Math.max(time, this.#timesOf(time + offset)[0]);
   }
 
   /** The first time after this one, in milliseconds. */
   after(time: number): number {
     let best = Number.POSITIVE_INFINITY;
-    let wall = time + Math.min(this.#offsetAt(time - DAY), this.#offsetAt(time + DAY));
+    let wall = time + Math.min(this.offsetAt(time - DAY), this.offsetAt(time + DAY));
     for (;;) {
-      wall = this.#wallTimeAfter(wall);
-      const [early, late] = [this.#offsetAt(wall - DAY), this.#offsetAt(wall + DAY)];
-      if (wall - Math.max(early, late) > best) return best;
-      // A wall time that is skipped fits neither offset, and one that comes twice fits both.
-      const fitting = [early, late].filter((offset) => this.#offsetAt(wall - offset) === offset);
-      const first = wall - (fitting[0] ?? early);
-      const own = this.#isHourly && first <= time ? wall - (fitting.at(-1) ?? early) : first;
+      wall = this.#wallTimes.after(wall);
+      if (wall - Math.max(this.offsetAt(wall - DAY), this.offsetAt(wall + DAY)) > best) return best;
+      const [first, last] = this.#timesOf(wall);
+      const own = this.#wallTimes.isHourly && first <= time ? last : first;
       if (own > time) best = Math.min(best, own);
     }
   }
 
-  #wallTimeAfter(wall: number): number {
-    this.#wallTimes.reset(new Date(wall));
-    try {
-      return this.#wallTimes.next().getTime();
-    } catch {
-      throw this.#invalid("no date matches it");
-    }
+  /** The first and the last time with this wall time. A skipped one fits neither offset, and a repeated one both. */
+  #timesOf(wall: number): [number, number] {
+    const [early, late] = [this.offsetAt(wall - DAY), this.offsetAt(wall + DAY)];
+    const fitting = [early, late].filter((offset) => this.offsetAt(wall - offset) === offset);
+    return [wall - (fitting[0] ?? early), wall - (fitting.at(-1) ?? early)];
   }
 
-  #offsetAt(time: number): number {
+  offsetAt(time: number): number {
     const [, sign, hours = 0, minutes = 0] = /GMT(?:([+-])(\d+):(\d+))?/.exec(this.#format.format(time)) ?? [];
     return (sign === "-" ? -60_000 : 60_000) * (60 * Number(hours) + Number(minutes));
-  }
-
-  #invalid(why: string): Refusal {
-    return Refusal.invalid(`the schedule '${this.text}' is not valid: ${why}`);
   }
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Application, Refusal, Sandbox, State, type Transaction } from "../src/index.js";
+import { Application, type Missed, Refusal, Sandbox, State, type Transaction } from "../src/index.js";
 import { emit, stored } from "../src/waiting.js";
 
 const any = { input: () => null };
@@ -59,26 +59,68 @@ test("a series outlives refusals, and ends at once when it is stopped", () => {
   assert.deepEqual([runs, shop.timers()], [["01:00", "02:00"], []]);
 });
 
-test("a change never applies to times that have passed", () => {
-  const renewal = new Application("shop").schedule("renewal", {}, () => {});
-  let series: unknown;
-  const start = (time: string, cron: string) => {
-    const tx = {
-      now: () => new Date(time),
-      get: () => series,
-      put: (_: string, it: unknown) => (series = it),
+/** One key's series, whose clock and records a test sets freely. */
+function looseSeries() {
+  const schedule = new Application("shop").schedule("renewal", {}, () => {});
+  const records = new Map<string, unknown>();
+  const runs: string[] = [];
+  const at = (time: string) =>
+    ({
+      now: () => new Date(`2027-01-01T${time}Z`),
+      get: (name: string) => records.get(name),
+      put: (name: string, it: unknown) => records.set(name, it),
+      send: ({ input }: { input: string }) => runs.push(input.slice(11, 16)),
       schedule() {},
-    };
-    return renewal
-      .start(tx as unknown as Transaction, cron, "UTC", "RUN_ALL")
-      .toISOString()
-      .slice(11, 16);
-  };
-  start("2027-01-01T00:30Z", "0 * * * *");
+    }) as unknown as Transaction;
+  const start = (time: string, cron: string, missed: Missed = "RUN_ALL", zone = "UTC") =>
+    schedule.start(at(time), cron, zone, missed).toISOString().slice(11, 16);
+  const store = (cron: string, zone: string, next: string) =>
+    records.set("~schedule/renewal", {
+      cron,
+      zone,
+      missed: "RUN_ALL",
+      since: "2026",
+      next: `2027-01-01T${next}:00.000Z`,
+    });
+  return { start, store, records, runs, fire: (time: string) => schedule.fire(at(time)) };
+}
 
-  for (const cron of ["* * * * *", "0 0 29 2 *"]) assert.throws(() => start("2027-01-01T05:30Z", cron), /behind/);
-  assert.equal(start("2027-01-01T05:30Z", "0 * * * *"), "01:00");
-  assert.equal(start("2027-01-01T01:00:30Z", "* * * * *"), "01:00");
+test("a change never applies to times that have passed", () => {
+  const { start } = looseSeries();
+  start("00:30", "0 * * * *");
+
+  for (const cron of ["* * * * *", "0 0 29 2 *"]) assert.throws(() => start("05:30", cron), /behind/);
+  assert.throws(() => start("05:30", "0 * * * *", "RUN_ONCE"), /behind/);
+  assert.equal(start("05:30", "0 * * * *"), "01:00");
+  assert.equal(start("01:00:30", "* * * * *"), "01:00");
+});
+
+test("a time that has run is not next again after clocks go back", () => {
+  const { start, fire } = looseSeries();
+  start("00:30", "0 * * * *");
+  fire("01:00");
+
+  assert.equal(start("00:59", "0 * * * *"), "02:00");
+});
+
+test("a wall time runs once when its zone's rules change", () => {
+  const { store, records, fire, runs } = looseSeries();
+  store("0 6 * * *", "UTC", "05:00");
+  records.set("~schedule/renewal/~wall", { next: { time: Date.parse("2027-01-01T05:00Z"), offset: 3_600_000 } });
+  fire("05:00");
+  fire("06:00");
+
+  assert.deepEqual(runs, ["06:00"]);
+});
+
+test("a stored step or zone that is now refused still fires, and can be replaced", () => {
+  const { start, store, fire, runs } = looseSeries();
+  assert.throws(() => start("00:30", "0 * * * *", "RUN_ALL", "BST"), /BST can mean several zones/);
+  store("*/90 * * * *", "BST", "01:00");
+  fire("01:00");
+  fire("02:00");
+
+  assert.deepEqual([runs, start("02:10", "30 * * * *")], [["01:00", "02:00"], "02:30"]);
 });
 
 function orders(): Application {

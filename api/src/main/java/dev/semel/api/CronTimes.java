@@ -2,63 +2,24 @@ package dev.semel.api;
 
 import static java.time.ZoneOffset.UTC;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.util.Locale;
-import java.util.regex.Pattern;
 
-/**
- * The times of a cron expression in a zone. The library only matches wall times. Libraries differ
- * on what a change of daylight time does to those, so that rule is here, and in the TypeScript
- * package.
- */
-final class CronTimes {
-  private static final CronParser PARSER =
-      new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
-
-  private static final String VALUE = "(\\d{1,2}|[A-Za-z]{3})";
-  private static final String ITEM =
-      "(" + VALUE + "|(\\*|" + VALUE + "-" + VALUE + ")(/\\d{1,2})?)";
-  private static final Pattern FIELD = Pattern.compile(ITEM + "(," + ITEM + "){0,59}");
+/** The times of a cron expression in a zone. The TypeScript package has its twin. */
+record CronTimes(CronExpression wallTimes, ZoneId zone) {
   private static final Duration DAY = Duration.ofDays(1);
 
-  private final String text;
-  private final ExecutionTime wallTimes;
-  private final ZoneId zone;
-  private final boolean isHourly;
-
-  /** Throws a {@link Refusal} that says what is wrong with the expression. */
-  CronTimes(String text, ZoneId zone) {
-    this.text = text;
-    this.zone = zone;
-    String[] fields = text.strip().split(" +", -1);
-    if (fields.length != 5) {
-      throw invalid("it needs five fields: minute, hour, day, month and weekday");
-    }
-    for (String field : fields) {
-      if (!FIELD.matcher(field).matches()) {
-        throw invalid(field + " is none of *, 5, MON, 1-5, */15 or a list of such");
-      }
-    }
-    if (!fields[2].equals("*") && !fields[4].equals("*")) {
-      throw invalid("programs differ on a day together with a weekday, so make one of them *");
-    }
-    // Sunday is both 0 and 7, and libraries differ on which its name means.
-    String numbered =
-        String.join(" ", fields).toUpperCase(Locale.ROOT).replace("-SUN", "-7").replace("SUN", "0");
-    try {
-      wallTimes = ExecutionTime.forCron(PARSER.parse(numbered));
-    } catch (IllegalArgumentException e) {
-      throw invalid(String.valueOf(e.getMessage()));
-    }
-    isHourly = fields[1].equals("*");
+  /**
+   * Where the present rules put a time whose wall time was worked out with this offset, unless that
+   * is earlier. A schedule for every hour keeps its pace instead, as it does in daylight time.
+   */
+  Instant nowAt(Instant time, int offsetSeconds) {
+    Instant moved =
+        LocalDateTime.ofInstant(time.plusSeconds(offsetSeconds), UTC).atZone(zone).toInstant();
+    return moved.isAfter(time) && !wallTimes.isHourly ? moved : time;
   }
 
   /**
@@ -71,11 +32,7 @@ final class CronTimes {
     Instant best = Instant.MAX;
     LocalDateTime wall = LocalDateTime.ofInstant(time.plusSeconds(Math.min(early, late)), UTC);
     while (true) {
-      wall =
-          wallTimes
-              .nextExecution(wall.withNano(0).atZone(UTC))
-              .orElseThrow(() -> invalid("no date matches it"))
-              .toLocalDateTime();
+      wall = wallTimes.after(wall);
       Instant asUtc = wall.toInstant(UTC);
       long most = Math.max(offsetAt(asUtc.minus(DAY)), offsetAt(asUtc.plus(DAY)));
       if (asUtc.minusSeconds(most).isAfter(best)) {
@@ -83,17 +40,15 @@ final class CronTimes {
       }
       ZonedDateTime first = wall.atZone(zone);
       Instant own =
-          (isHourly && !first.toInstant().isAfter(time) ? first.withLaterOffsetAtOverlap() : first)
+          (wallTimes.isHourly && !first.toInstant().isAfter(time)
+                  ? first.withLaterOffsetAtOverlap()
+                  : first)
               .toInstant();
       best = own.isAfter(time) && own.isBefore(best) ? own : best;
     }
   }
 
-  private long offsetAt(Instant time) {
+  int offsetAt(Instant time) {
     return zone.getRules().getOffset(time).getTotalSeconds();
-  }
-
-  private Refusal invalid(String why) {
-    return Refusal.invalid("the schedule '" + text + "' is not valid: " + why);
   }
 }

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a handler on a key at the times of a cron expression. A timer sets the next timer, and runs
@@ -20,6 +21,17 @@ public final class Schedule {
 
   /** The times up to {@code since} belong to an earlier series, which was stopped. */
   record Series(String cron, String zone, Missed missed, Instant since, Instant next) {}
+
+  /** A time, and its zone's offset by the rules under which it was worked out. */
+  record WallTime(Instant time, int offsetSeconds) {}
+
+  /**
+   * A record of its own, since the previous release could not replace a series with more fields.
+   * That release leaves it as it is, so it counts only if the series has the same next time.
+   */
+  record WallTimes(@Nullable WallTime last, WallTime next) {}
+
+  private static final String WALL_TIMES = "/~wall";
 
   private final String app;
 
@@ -43,8 +55,8 @@ public final class Schedule {
       String name,
       Set<String> destinations,
       CommandHandler<Instant> handler) {
-    // A handler has no time to load the library.
-    new CronTimes("0 0 1 * *", ZoneId.of("Europe/London")).after(Instant.EPOCH);
+    // A handler has no time to load the zones' rules.
+    new CronTimes(new CronExpression("0 0 1 * *"), ZoneId.of("Europe/London")).after(Instant.EPOCH);
     Schedule schedule = new Schedule(application.name(), name);
     registry.internal(schedule.name, Boolean.class, (tx, ignored) -> schedule.fire(tx));
     registry.internal(
@@ -69,24 +81,43 @@ public final class Schedule {
    */
   public Instant start(Transaction tx, String cron, ZoneId zone, Missed missed) {
     Instant now = tx.now();
+    CronTimes times = new CronTimes(new CronExpression(cron), zone);
     Series old = seriesOf(tx).orElse(null);
-    // A time that is due already keeps its turn, though its timer is late.
-    CronTimes times = new CronTimes(cron, zone);
-    Instant next = old != null && !old.next.isAfter(now) ? old.next : times.after(now);
-    if (old != null && missed == Missed.RUN_ALL && !next.isAfter(now)) {
-      // The timer counts on from that time, so a change would apply to the past.
+    if (old == null || !old.cron.equals(cron)) {
+      times.wallTimes().checkAsNew();
+    }
+    WallTimes walls = old == null ? null : wallTimesOf(tx, old);
+    WallTime last = walls == null ? null : walls.last;
+    // Clocks and zones' rules can go back, and the series must not.
+    Instant from =
+        old == null || last == null
+            ? now
+            : later(now, timesOf(old).nowAt(last.time, last.offsetSeconds));
+    WallTime next = wallTime(times, times.after(from));
+    if (old != null && walls != null && !old.next.isAfter(now)) {
+      // A time that is due keeps its turn. The timer counts on from it, and so from the past.
+      boolean isSameZone = old.zone.equals(zone.getId());
+      next = isSameZone ? walls.next : wallTime(times, old.next);
       Refusal.conflictIf(
-          !(old.cron.equals(cron) && old.zone.equals(zone.getId()) && old.missed == missed)
-              && !(times.after(next).isAfter(now) && timesOf(old).after(next).isAfter(now)),
+          !(old.cron.equals(cron) && isSameZone && old.missed == missed)
+              && (owesMore(timesOf(old), old.missed, old.next, now)
+                  || owesMore(times, missed, old.next, now)),
           "this schedule's timer is behind; change it once that has fired");
     }
-    set(tx, new Series(cron, zone.getId(), missed, old == null ? now : old.since, next));
-    return next;
+    if (last != null && old != null && !old.zone.equals(zone.getId())) {
+      last = wallTime(times, last.time);
+    }
+    set(
+        tx,
+        new Series(cron, zone.getId(), missed, old == null ? now : old.since, next.time),
+        new WallTimes(last, next));
+    return next.time;
   }
 
   /** The handler never runs after this has committed, even for a time that has passed. */
   public void stop(Transaction tx) {
     tx.delete(name);
+    tx.delete(name + WALL_TIMES);
     tx.unschedule(name);
   }
 
@@ -97,21 +128,53 @@ public final class Schedule {
 
   private boolean fire(Transaction tx) {
     Series it = seriesOf(tx).orElse(null);
-    if (it != null) {
-      tx.emit(Effect.send(app, tx.key(), name + "/run", it.next));
-      Instant from = it.missed == Missed.RUN_ONCE && tx.now().isAfter(it.next) ? tx.now() : it.next;
-      Instant next = timesOf(it).after(from);
-      set(tx, new Series(it.cron, it.zone, it.missed, it.since, next));
+    if (it == null) {
+      return true;
     }
+    CronTimes times = timesOf(it);
+    WallTimes walls = wallTimesOf(tx, it);
+    WallTime last = walls.last;
+    // If the zone's new rules have put this wall time later, the timer waits for it.
+    Instant next = times.nowAt(it.next, walls.next.offsetSeconds);
+    if (next.equals(it.next)) {
+      tx.emit(Effect.send(app, tx.key(), name + "/run", it.next));
+      last = walls.next;
+      next = times.after(it.missed == Missed.RUN_ONCE ? later(tx.now(), it.next) : it.next);
+    }
+    set(
+        tx,
+        new Series(it.cron, it.zone, it.missed, it.since, next),
+        new WallTimes(last, wallTime(times, next)));
     return true;
   }
 
-  private static CronTimes timesOf(Series series) {
-    return new CronTimes(series.cron, ZoneId.of(series.zone));
+  /** Whether a series would run for more passed times than the one that is due. */
+  private static boolean owesMore(CronTimes times, Missed missed, Instant due, Instant now) {
+    return missed == Missed.RUN_ALL && !times.after(due).isAfter(now);
   }
 
-  private void set(Transaction tx, Series series) {
+  private static Instant later(Instant one, Instant other) {
+    return one.isAfter(other) ? one : other;
+  }
+
+  private static WallTime wallTime(CronTimes times, Instant time) {
+    return new WallTime(time, times.offsetAt(time));
+  }
+
+  private static CronTimes timesOf(Series series) {
+    return new CronTimes(new CronExpression(series.cron), ZoneId.of(series.zone));
+  }
+
+  private WallTimes wallTimesOf(Records records, Series series) {
+    return records
+        .get(name + WALL_TIMES, WallTimes.class)
+        .filter(it -> it.next.time.equals(series.next))
+        .orElseGet(() -> new WallTimes(null, wallTime(timesOf(series), series.next)));
+  }
+
+  private void set(Transaction tx, Series series, WallTimes walls) {
     tx.put(name, series);
+    tx.put(name + WALL_TIMES, walls);
     tx.schedule(name, series.next, name, true);
   }
 

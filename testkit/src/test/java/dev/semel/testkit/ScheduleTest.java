@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +33,8 @@ class ScheduleTest implements Application {
 
   record Start(Missed missed, int hoursAgo) {}
 
+  record Stored(String suffix, String json) {}
+
   @Override
   public String name() {
     return "shop";
@@ -60,6 +63,17 @@ class ScheduleTest implements Application {
         "change",
         String.class,
         (tx, cron) -> renewal.start(tx, cron, ZoneOffset.UTC, Missed.RUN_ALL));
+    registry.command(
+        "once",
+        String.class,
+        (tx, cron) -> renewal.start(tx, cron, ZoneOffset.UTC, Missed.RUN_ONCE));
+    registry.command(
+        "put",
+        Stored.class,
+        (tx, it) -> {
+          tx.put("~schedule/renewal" + it.suffix, it.json.getBytes(UTF_8));
+          return true;
+        });
     registry.command(
         "stop",
         byte[].class,
@@ -127,6 +141,57 @@ class ScheduleTest implements Application {
     shop.deliverMessages();
 
     assertThat(runs).hasSize(5);
+  }
+
+  @Test
+  void norDoesOneThatWouldRunOnlyTheFirstOfThem() {
+    shop.command("ann", "start", new Start(Missed.RUN_ALL, 5));
+
+    assertThatThrownBy(() -> shop.command("ann", "once", "\"0 * * * *\""))
+        .hasMessageContaining("behind");
+  }
+
+  @Test
+  void aTimeThatHasRunIsNotNextAgainAfterClocksGoBack() {
+    Instant first = shop.command("ann", "start", new Start(Missed.RUN_ALL, 0)).as(Instant.class);
+    shop.advance(Duration.ofHours(1));
+
+    assertThat(shop.command("ann", "start", new Start(Missed.RUN_ALL, 1)).as(Instant.class))
+        .isEqualTo(first.plusSeconds(3600));
+  }
+
+  /** The series is stored as if its zone had been an hour ahead of UTC when it was started. */
+  @Test
+  void aWallTimeRunsOnceWhenItsZonesRulesChange() {
+    Instant six = shop.command("ann", "change", "\"0 6 * * *\"").as(Instant.class);
+    Instant five = six.minusSeconds(3600);
+    store("0 6 * * *", five);
+    String walls = "{\"next\": {\"time\": \"" + five + "\", \"offsetSeconds\": 3600}}";
+    shop.command("ann", "put", new Stored("/~wall", walls));
+
+    shop.advance(Duration.between(shop.now(), six.plusSeconds(3600)));
+    shop.deliverMessages();
+
+    assertThat(runs).containsExactly(six);
+  }
+
+  @Test
+  void aStoredMistakeStillFiresAndCanBeReplaced() {
+    Instant midnight = shop.command("ann", "change", "\"0 0 * * *\"").as(Instant.class);
+    store("0 SUN * * *", midnight);
+
+    shop.advance(Duration.between(shop.now(), midnight.plus(Duration.ofHours(25))));
+    shop.deliverMessages();
+    shop.command("ann", "change", "\"0 0 * * SUN\"");
+
+    assertThat(runs).containsExactly(midnight, midnight.plus(Duration.ofDays(1)));
+  }
+
+  private void store(String cron, Instant next) {
+    String series =
+        "{'cron': '%s', 'zone': 'Z', 'missed': 'RUN_ALL', 'since': '%s', 'next': '%s'}"
+            .formatted(cron, Instant.EPOCH, next);
+    shop.command("ann", "put", new Stored("", series.replace('\'', '"')));
   }
 
   /** A transaction at another time. With none to pass on to, it has no records. */
