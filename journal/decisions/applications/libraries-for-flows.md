@@ -56,6 +56,8 @@ It costs each waiting call a `once` name's row, and each run at a worker one has
 
 ## The cron libraries
 
+Both have since been [replaced by a parser of our own](../../bugs/applications/schedule-runs-at-wrong-times.md).
+
 A model-written oracle listed every matching minute with Python's `zoneinfo`. It was compared with each library on random expressions, from starts near changes of daylight time and a leap day. The libraries matched only wall times, in UTC, under one rule for zones that both languages share.
 
 | Library | Expressions | Wrong times | Verdict |
