@@ -79,6 +79,8 @@
 | [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
+| [A schedule ran more often than its expression said](applications/schedule-runs-at-wrong-times.md) | fixed |
+| [A schedule ran one wall time twice, or dropped times that it owed](applications/schedule-runs-a-wall-time-twice.md) | fixed |
 | [A sequence lost its 33rd transfer](applications/queued-message-inherits-hops.md) | fixed |
 | [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
