@@ -26,6 +26,11 @@ export function before(input: string, declared: string[]): Progress {
   return { input, stage: "", isFinal: false, planned: declared, passed: [] };
 }
 
+/** @internal The stages that it has yet to pass, and that the code lacks. */
+export function missingAhead(it: Progress, declared: string[]): string[] {
+  return it.planned.filter((stage) => !it.passed.includes(stage) && !declared.includes(stage));
+}
+
 /** @internal Follows the package of level 12, which goes through the stages as they are declared. */
 export function caughtUp(last: Progress, stage: string, isFinalStage: boolean, declared: string[]): Progress {
   const isOfEarlierRun = last.passed.includes(stage);

@@ -8,7 +8,7 @@ import { StageResults } from "./stage-results.js";
 import type { State } from "./state.js";
 import type { Duration, JoinedOutcome, Outcome, Records, Transaction } from "./transaction.js";
 import type { Waiting } from "./waiting.js";
-import { before, caughtUp, type Progress, pass } from "./workflow-progress.js";
+import { before, caughtUp, missingAhead, type Progress, pass } from "./workflow-progress.js";
 
 /** Gives an effect, from the workflow's input or from one of its items. */
 export type Action<T> = (tx: Transaction, input: T) => Waiting;
@@ -104,11 +104,7 @@ export class Workflow<I extends NonNullable<unknown>> {
       onTimeout: (tx) => this.#undo(tx, state),
       destinations: this.options.destinations ?? [],
     });
-    signal.checkEarly = (tx) => {
-      // The value may be that of the key's open wait, under a new name.
-      const present = this.flow.of(tx);
-      if (!this.#stages.get(present)?.signal && isAwaited(tx, this.#labelOf(present))) throw this.#lacks(present);
-    };
+    signal.checkEarly = (tx) => this.#checkEarlyValue(tx, state);
     const begin = (tx: Transaction, progress: Progress) => {
       if (progress.failedIn !== undefined) throw this.#lacks(state);
       if (this.#enterStage(tx, progress, state, [])) signal.await(tx, timeout);
@@ -229,6 +225,15 @@ export class Workflow<I extends NonNullable<unknown>> {
     return items.store(items.of(this.#inputOf(tx)));
   }
 
+  /** Fails the run if the value may be meant for a wait that the key knows by another name. */
+  #checkEarlyValue(tx: Transaction, wait: string): void {
+    const present = this.flow.of(tx);
+    if (!this.#stages.get(present)?.signal && isAwaited(tx, this.#labelOf(present))) throw this.#lacks(present);
+    const progress = this.#stored(tx);
+    const [missing] = progress && !progress.planned.includes(wait) ? missingAhead(progress, this.#declared()) : [];
+    if (missing !== undefined) throw this.#lacks(missing);
+  }
+
   #add(stage: Stage): void {
     const taken = [this.flow.initial, this.options.done, this.options.stuck, "cancelling", "cancelled"];
     if (this.#stages.has(stage.state) || stage.state.startsWith("~") || taken.includes(stage.state)) {
@@ -277,7 +282,8 @@ export class Workflow<I extends NonNullable<unknown>> {
 
   #isBeyondUndoing(tx: Transaction, progress: Progress): boolean {
     const last = this.#ahead(progress).findLast((it) => it.failed === undefined);
-    return progress.isFinal || (last?.signal !== undefined && earlyValue(tx, this.#labelOf(last.state)) !== undefined);
+    const waits = [...missingAhead(progress, this.#declared()), ...(last?.signal ? [last.state] : [])];
+    return progress.isFinal || waits.some((wait) => earlyValue(tx, this.#labelOf(wait)) !== undefined);
   }
 
   #undo(tx: Transaction, present: string): void {

@@ -156,12 +156,7 @@ public final class Workflow<I> {
     Signal<T> signal =
         Signal.declare(
             registry, labelOf(state), type, destinations, onValue, tx -> undo(tx, state));
-    signal.beforeKeeping(
-        tx -> {
-          if (Signal.isAwaited(tx, labelOf(flow.of(tx))) && !isWait(flow.of(tx))) {
-            throw lacks(flow.of(tx)); // The value may be that wait's, under a new name.
-          }
-        });
+    signal.beforeKeeping(tx -> checkEarlyValue(tx, state));
     BiConsumer<Transaction, WorkflowProgress> begin =
         (tx, before) -> {
           if (before.failedIn() != null) {
@@ -304,6 +299,21 @@ public final class Workflow<I> {
     return items.store(tx, items.listing().apply(input));
   }
 
+  /** Fails the run if the value may be meant for a wait that the key knows by another name. */
+  private void checkEarlyValue(Transaction tx, String wait) {
+    String present = flow.of(tx);
+    if (!isWait(present) && Signal.isAwaited(tx, labelOf(present))) {
+      throw lacks(present);
+    }
+    Optional<String> missing =
+        stored(tx)
+            .filter(it -> !it.planned().contains(wait))
+            .flatMap(it -> it.missingAhead(declared()).findFirst());
+    if (missing.isPresent()) {
+      throw lacks(missing.get());
+    }
+  }
+
   private void add(Stage stage) {
     if (stages.containsKey(stage.state)
         || stage.state.startsWith("~")
@@ -379,6 +389,7 @@ public final class Workflow<I> {
 
   private boolean isBeyondUndoing(Transaction tx, WorkflowProgress progress) {
     return progress.isFinal()
+        || progress.missingAhead(declared()).anyMatch(it -> earlyValue(tx, it).isPresent())
         || ahead(progress)
             .filter(it -> !it.isFinal())
             .reduce((earlier, later) -> later)

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,11 @@ record WorkflowProgress(
 
   WorkflowProgress failedIn(String state) {
     return new WorkflowProgress(input, stage, items, state, isFinal, planned, passed);
+  }
+
+  /** The stages that it has yet to pass, and that the code lacks. */
+  Stream<String> missingAhead(List<String> declared) {
+    return planned.stream().filter(it -> !passed.contains(it) && !declared.contains(it));
   }
 
   /** Follows the library of level 12, which goes through the stages as they are declared. */
