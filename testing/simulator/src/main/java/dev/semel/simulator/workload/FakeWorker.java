@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Application;
 import dev.semel.api.CommandHandler;
+import dev.semel.api.Effect;
 import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
@@ -145,6 +146,7 @@ public final class FakeWorker implements Worker {
           yield question.emitted().contains((String) arguments[0]);
         }
         case "toJson" -> Codecs.writeMessage(arguments[0]);
+        case "bodyOf" -> Codecs.writeMessage(((Effect) arguments[0]).body());
         case "newOrigin" -> (turn == null ? question.origin() : turn) + "." + origins++;
         case "turnTo" -> {
           turn = requireNonNull(question.origin()).split("\\.", 2)[0] + ".of" + arguments[0];
