@@ -245,6 +245,7 @@
 
 | Page | Status |
 |---|---|
+| [A message to the outbox can choose a provider's key](effects/message-to-the-outbox-may-choose-a-key.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
