@@ -144,7 +144,13 @@ def judge_calls(case: Case, order: str, runs: list[Json], verdicts: list[Json], 
     case.need(events == deeds(runs, "order -> "), "K8 events arrive once and in order", order, events, runs)
     calls = ["!" * (each["status"] != 200) + each["path"] for each in verdicts if "/events/" not in each["path"]]
     payouts = sum(each.endswith("/payouts") for each in calls)
-    holds = re.fullmatch(MONEY, " ".join([*calls, end])) and payouts == items * ("/captures" in calls)
+    ran = [run["ran"] for run in itertools.takewhile(lambda run: "order -> cancelling" not in run["did"], runs)]
+    money = MONEY
+    if "scan" in ran and len(ran) < len(runs):  # It was undone after its goods had arrived.
+        case.counts["orders undone after an early scan"] += 1
+        case.need(runs[len(ran)]["ran"] != "cancel", "K9 goods that have arrived cannot be cancelled", order, runs)
+        money = MONEY.replace("cancelled", "needs-staff")
+    holds = re.fullmatch(money, " ".join([*calls, end])) and payouts == items * ("/captures" in calls)
     case.need(holds, "K9 an order's state says what its providers did", order, calls, end)
 
 
