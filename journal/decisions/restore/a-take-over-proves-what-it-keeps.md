@@ -21,6 +21,8 @@ Status: in force.
 
 The same rule refuses [a name that passes over a later history](../../bugs/restore/history-option-drops-a-later-history.md), and makes witnesses of [a standby's history](../../bugs/restore/standby-of-a-lost-history-counts-as-complete.md) and [its notes](../../bugs/restore/restore-ignores-a-followers-note.md). Taking the name for its whole line would have given those who meant the earlier history another one in silence.
 
+**Result.** Three nodes of c083cef6f with 64 groups served under load, with SeaweedFS 150 ms away. Three commands began 4 s apart, took 137 s in all on four busy cores, and gave no warning. The new cluster had all 7,122 acknowledged orders. That is one run.
+
 **Costs.**
 
 - Old nodes that run but cannot drain, such as a lone survivor, a forked group's or those cut off from the archive, must be stopped first. The refusal takes 10 s, and they refuse clients for 30 s more.
