@@ -2,7 +2,7 @@ import { inspect } from "node:util";
 import { messageOf, Refusal } from "./errors.js";
 import { History, type HistoryOptions } from "./history.js";
 import { type Immediate, immediate } from "./immediate.js";
-import { failuresFirst, Join, joinedIn, succeeded } from "./join.js";
+import { failuresFirst, handOnSingly, Join, joinedIn, succeeded } from "./join.js";
 import { parseJson, writeJson } from "./json.js";
 import { StateLists } from "./lists.js";
 import { Saga } from "./saga.js";
@@ -178,10 +178,7 @@ export class Application {
       } else if (otherwise === undefined) {
         throw new Error(`the join ${name} has broken, and needs its handler for that back`);
       } else {
-        for (const outcome of failuresFirst(joined)) {
-          tx.turnTo(outcome.index);
-          immediate(otherwise(tx, outcome));
-        }
+        handOnSingly(tx, failuresFirst(joined), (outcome) => immediate(otherwise(tx, outcome)));
       }
     });
     return join;

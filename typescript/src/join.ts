@@ -18,6 +18,16 @@ export function failuresFirst({ outcomes }: Joined): Joined["outcomes"] {
   return outcomes.toSorted((a, b) => Number(a.state === "succeeded") - Number(b.state === "succeeded"));
 }
 
+/** @internal It stops at a purge, since the later handlers would bring the key's data back. */
+export function handOnSingly<T extends { index: number }>(tx: Transaction, all: T[], handler: (one: T) => void): void {
+  const left = [...all];
+  tx.afterPurge(() => left.splice(0));
+  for (let next = left.shift(); next !== undefined; next = left.shift()) {
+    tx.turnTo(next.index);
+    handler(next);
+  }
+}
+
 /** One handler for the outcomes of several effects. Each outcome reaches exactly one of its join's handlers, once. */
 export class Join {
   /** @internal That of its outcome handler. */

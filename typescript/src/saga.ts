@@ -1,6 +1,6 @@
 import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
-import { failuresFirst, joinedIn, succeeded } from "./join.js";
+import { failuresFirst, handOnSingly, joinedIn, succeeded } from "./join.js";
 import { UndoNames } from "./once-marks.js";
 import type { Call, JoinedOutcome, Message, Outcome, Records, Transaction } from "./transaction.js";
 import { emit, isSpent, onceOf, type Stored, stored, type Waiting } from "./waiting.js";
@@ -111,7 +111,7 @@ export class Saga {
       const joined = joinedIn(last);
       const parts = failuresFirst(joined).map((outcome) => {
         const [step, origin, context] = JSON.parse(outcome.context) as [string, string, string];
-        return { step, origin, outcome: { ...outcome, context } };
+        return { step, origin, index: outcome.index, outcome: { ...outcome, context } };
       });
       if (succeeded(joined) && !this.#progressOf(tx).isUndoing) {
         for (const part of parts) this.#save(tx, this.#count(tx, this.#progressOf(tx), part));
@@ -122,10 +122,7 @@ export class Saga {
           ),
         );
       } else {
-        for (const part of parts) {
-          tx.turnTo(part.outcome.index);
-          this.#onAnswered(tx, part);
-        }
+        handOnSingly(tx, parts, (part) => this.#onAnswered(tx, part));
       }
     });
     return {

@@ -88,6 +88,25 @@ test("a purge in a sequence's handler erases the call whose turn had come", () =
   assert.deepEqual(it.settle(), ["/forget"]);
 });
 
+test("a purge by a broken join's failure ends the handing on of its outcomes", () => {
+  const app = new Application("shop");
+  const onOutcome = (tx: Transaction, { state }: Outcome) => (state === "succeeded" ? tx.put("name", 1) : tx.purge());
+  const join = app.join("checks", () => {}, onOutcome);
+  const saga = app.saga("trip", () => {});
+  const step = saga.step("book", () => call("/undo"), onOutcome);
+  const steps = saga.join("both", () => {});
+  const both = [call("/yes"), call("/no")];
+  app.command("join", { input: () => null }, (tx) => join.emit(tx, both));
+  app.command("steps", { input: () => null }, (tx) => steps.start(tx, both.map(step.with)));
+  for (const command of ["join", "steps"]) {
+    const box = new Sandbox(app, ["bus"]);
+    box.command("k", command);
+    box.call("bus", "/yes").succeed();
+    box.call("bus", "/no").refuse(402);
+    assert.deepEqual(box.records("k"), {});
+  }
+});
+
 test("half an emoji that an earlier release let be queued holds nothing up", () => {
   const { run, emit, settle } = shop();
   run(emit("/first"), emit("/second"), (tx) => {

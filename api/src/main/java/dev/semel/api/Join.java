@@ -1,8 +1,11 @@
 package dev.semel.api;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * One handler for the outcomes of several effects. Each outcome reaches exactly one of its join's
@@ -44,10 +47,7 @@ public final class Join {
           if (joined.succeeded()) {
             onSuccess.accept(tx, joined.outcomes());
           } else {
-            for (Outcome outcome : joined.failuresFirst()) {
-              tx.turnTo(outcome.index());
-              otherwise.handle(tx, outcome);
-            }
+            handOnSingly(tx, joined.failuresFirst(), outcome -> otherwise.handle(tx, outcome));
           }
         });
     return join;
@@ -72,6 +72,18 @@ public final class Join {
           handler.accept(tx, last.joined().outcomes());
         });
     return join;
+  }
+
+  /** It stops at a purge, since the later handlers would bring the key's data back. */
+  static <O extends Outcome> void handOnSingly(
+      Transaction tx, List<O> outcomes, Consumer<O> handler) {
+    Queue<O> left = new ArrayDeque<>(outcomes);
+    tx.afterPurge(left::clear);
+    while (!left.isEmpty()) {
+      O next = left.remove();
+      tx.turnTo(next.index());
+      handler.accept(next);
+    }
   }
 
   /** Emits from 1 to {@link #MOST_EFFECTS} calls and messages, which take no {@code then}. */

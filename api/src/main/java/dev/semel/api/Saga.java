@@ -191,10 +191,7 @@ public final class Saga {
       save(tx, it);
       onSuccess.accept(tx, List.copyOf(parts));
     } else {
-      for (JoinedStep part : parts) {
-        tx.turnTo(part.index());
-        stepOf(part).onAnswered(tx, part, part.origin());
-      }
+      Join.handOnSingly(tx, parts, part -> stepOf(part).onAnswered(tx, part, part.origin()));
     }
   }
 

@@ -12,7 +12,7 @@ public final class ChainNames {
 
   /**
    * Whether nothing says which records the runs before this effect have used. A stored effect has
-   * no names, and one that level 12 released has those of the wrong chain.
+   * none, or those of the run that released it.
    */
   public static boolean areUnknown(EffectRow effect) {
     return ReservedNames.releasesStored(effect.intent().handler()) || KeptNames.areUnknown(effect);

@@ -36,6 +36,7 @@ public final class Gathering {
   private final long commandId;
   private final JoinPlace join;
   private final List<GivenOutcome> inHand;
+  private List<Outcome> given = List.of();
 
   /**
    * @param inHand the outcomes whose effects close with this run. The last has caused it.
@@ -54,6 +55,7 @@ public final class Gathering {
     }
     due.sort(BY_INDEX);
     boolean isWhole = due.size() == join.size();
+    given = due;
     GivenOutcome last = inHand.getLast();
     if (!isWhole) {
       tx.turnTo(last.index()); // All of a join's runs have one name.
@@ -64,6 +66,12 @@ public final class Gathering {
         last.isReply(),
         last.index(),
         new Outcome.Joined(List.copyOf(due), isWhole));
+  }
+
+  /** Whether the join has broken, and its handler was to get a success after another outcome. */
+  public boolean gaveSuccessAfterAnother() {
+    long successes = given.stream().filter(Outcome::succeeded).count();
+    return !join.waitsForAll() && given.size() > 1 && successes > 0 && successes < join.size();
   }
 
   /** Either keeps the outcomes in hand, or adds the kept ones to those and returns true. */

@@ -31,6 +31,7 @@ abstract class QueueFixture implements Application {
   /** It gets all of the sequence's outcomes but the head's. */
   OutcomeHandler onEvent = (_, _) -> {};
 
+  OutcomeHandler onStep = (_, _) -> {};
   Consumer<Transaction> onUndone = _ -> {};
 
   /** What a timer or a message with the command {@code later} runs. */
@@ -44,7 +45,7 @@ abstract class QueueFixture implements Application {
 
   QueueFixture() {
     group.applications = List.of(this);
-    group.post = (batch, _) -> group.tasks().add(() -> group.primary.receive(0, batch));
+    deliverMessages();
     group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(10));
     group.services.get("pay").instead = body -> stuck.contains(body) ? FakeServices.REFUSED : null;
   }
@@ -67,7 +68,7 @@ abstract class QueueFixture implements Application {
               }
             });
     saga = Saga.declare(registry, "trip", (tx, _) -> onUndone.accept(tx));
-    step = saga.step("book", (_, _) -> undo, (_, _) -> {});
+    step = saga.step("book", (_, _) -> undo, (tx, outcome) -> onStep.handle(tx, outcome));
     steps = saga.join("all", (_, _) -> {});
     registry.command(
         "later",
@@ -77,6 +78,10 @@ abstract class QueueFixture implements Application {
           later.accept(tx);
           return 0;
         });
+  }
+
+  final void deliverMessages() {
+    group.post = (batch, _) -> group.tasks().add(() -> group.primary.receive(0, batch));
   }
 
   /** Has a command of its own open the sequence with a call that is stuck. */

@@ -3,9 +3,11 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.message.MessageState;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
@@ -281,6 +283,34 @@ class StoringIsEmittingTest extends QueueFixture {
     unstick();
 
     assertThat(actions()).containsExactly("forget");
+  }
+
+  @Test
+  void aPurgeByABrokenJoinsFailureStoresNoUndoAndTellsAnOperator() {
+    onStep =
+        (tx, outcome) -> {
+          if (!outcome.succeeded()) {
+            tx.purge();
+          }
+        };
+    later =
+        _ -> {
+          throw Refusal.conflict("no");
+        };
+    group.newView();
+    group.post = (_, _) -> {};
+    app.run(tx -> steps.start(tx, List.of(step.with(call("hold")), step.with(MESSAGE))));
+    pass(3);
+
+    deliverMessages();
+    pass(30);
+
+    assertThat(TestGroup.body(group.ask(app.query((it, _) -> it.names("", null, 9)))))
+        .isEqualTo("[]");
+    assertThat(group.ask(new GroupRequest.ListMessages(MessageState.REFUSED, null, 10)))
+        .extracting(it -> ((GroupReply.MessageList) it).messages())
+        .asString()
+        .contains("may have succeeded unheard");
   }
 
   @ParameterizedTest

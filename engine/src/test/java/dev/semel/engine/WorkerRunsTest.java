@@ -65,6 +65,26 @@ class WorkerRunsTest {
   }
 
   @Test
+  void aSequencesHandlerIsShownTheRecordsOfTheRunThatFoundItIdle() {
+    var _ = group.submit(group.command("invoice", "1"));
+    group.drain();
+    worker
+        .asked
+        .remove()
+        .ran(
+            List.of(),
+            tx -> {
+              tx.put("invoice-7", 1);
+              tx.actFor(tx.newOrigin());
+              tx.emit(Effect.call("pay", "", 1).then("~sequence/events"));
+              return 0;
+            });
+    group.runSeconds(1);
+
+    assertThat(worker.asked.remove().question().records()).containsOnlyKeys("invoice-7");
+  }
+
+  @Test
   void aQueryThatCommandsKeepOvertakingTakesATurn() {
     for (int i = 0; i < 3; i++) {
       group.ask(group.command("add", "1"));

@@ -28,6 +28,7 @@ import dev.semel.format.effect.ChosenByTiming;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.JoinPlace;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.Shape;
@@ -406,14 +407,17 @@ final class HandlerRun implements RunOwner<RowRef> {
   /**
    * The fields of its next effect, whose keys must have been committed.
    *
-   * @param kept what an effect with a handler keeps. A stored one has no names, and so keeps its
-   *     whole key.
+   * @param kept what an effect with a handler keeps. A stored one keeps its whole key. If its
+   *     handler says so, it has these names only to have them read ahead.
    */
   Fields<EffectField> fieldsOf(int index, KeptNames kept) {
     requireNonNull(keys).addLineage(index, ownFields);
     RunOrigin stored = decision.effects().get(index).origin();
     byte[] names = kept.encode();
-    if (stored == null && decision.effects().get(index).intent().hasHandler() && names.length > 0) {
+    Intent intent = decision.effects().get(index).intent();
+    boolean hasNames =
+        stored == null ? intent.hasHandler() : ReservedNames.releasesStored(intent.handler());
+    if (hasNames && names.length > 0) {
       ownFields.add(EffectField.KEPT, names.length).raw(names, 0, names.length);
     }
     JoinPlace join = decision.effects().get(index).join();

@@ -246,6 +246,11 @@ final class MessageRuns {
           }
 
           @Override
+          void keepUnheard(String detail) {
+            messages.keepUnheard(row, detail);
+          }
+
+          @Override
           void postpone(String why) {
             messages.outgoing().postpone(message, why);
             log.sealIfFull();

@@ -32,6 +32,7 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
   private final @Nullable JoinPlace join;
   private final HeldAnswers heldAnswers;
   private List<Slot> companions = List.of();
+  private @Nullable Gathering gathering;
 
   OutcomeRun(
       EffectRow row, @Nullable LiveChain chain, HandlerFailures failures, HeldAnswers heldAnswers) {
@@ -53,6 +54,9 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
 
   /** Closes the effect in the entry that has its handler's decision, which emitted these calls. */
   abstract void close(List<EmittedCall> calls);
+
+  /** Keeps a note for an operator, in the entry that closes the effect. */
+  abstract void keepUnheard(String detail);
 
   /**
    * What an operator must know of an orphan besides its own answer, since its key's records went.
@@ -79,7 +83,8 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
     if (app != null && join == null) {
       handler = app.outcome(row.intent(), answer, isOfMessage);
     } else if (app != null && join != null) {
-      handler = app.outcome(row.intent(), gather(join, answer, isOfMessage));
+      gathering = gather(join, answer, isOfMessage);
+      handler = app.outcome(row.intent(), gathering);
     }
     if (handler == null) {
       var lack = apps.lacks(row.appKey().app(), kind(), handlerName());
@@ -145,6 +150,12 @@ abstract class OutcomeRun implements Trigger.OfOutcome {
 
   @Override
   public void onDecided(HandlerRun run) {
+    if (gathering != null && run.decision().purges() && gathering.gaveSuccessAfterAnother()) {
+      keepUnheard(
+          "its key was purged as its join broke, so effects that were joined with "
+              + id()
+              + " may have succeeded unheard");
+    }
     onHandled(run.calls());
   }
 

@@ -197,6 +197,11 @@ final class Outcomes {
     }
 
     @Override
+    void keepUnheard(String detail) {
+      messages.keepUnheard(outcome.row(), detail);
+    }
+
+    @Override
     void postpone(String why) {
       outbox.queueOf(outcome).postpone(outbox.effectOf(outcome), why);
       log.sealIfFull();
