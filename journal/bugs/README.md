@@ -20,6 +20,7 @@
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
 | [A TypeScript workflow forgot an answer in text](applications/workflow-forgets-an-answer-in-text.md) | fixed |
+| [A broken join wrote an answer after its purge](applications/broken-join-writes-after-its-purge.md) | fixed |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A cancellation forgot an early delivery](applications/cancel-forgets-an-early-delivery.md) | fixed |
 | [A changed schedule applied to times that had passed](applications/changed-schedule-applies-to-the-past.md) | fixed |
