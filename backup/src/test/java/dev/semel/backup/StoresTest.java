@@ -101,6 +101,21 @@ class StoresTest {
   }
 
   @Test
+  void anotherProgramsProfileIsNotRead(@TempDir Path folder) throws IOException {
+    String broken =
+        Files.writeString(folder.resolve("config"), "[default]\noutput: json\n").toString();
+    System.setProperty("aws.configFile", broken);
+    URI endpoint = URI.create("http://127.0.0.1:1");
+    try (var client =
+        new BucketStore.Access(endpoint, "here", () -> "a", () -> "b", null).connect()) {
+      assertThat(client.serviceClientConfiguration().endpointOverride()).contains(endpoint);
+      assertThat(System.getProperty("aws.configFile")).isEqualTo(broken);
+    } finally {
+      System.clearProperty("aws.configFile");
+    }
+  }
+
+  @Test
   void anAuthorityThatIsNoCertificateIsRefusedByName(@TempDir Path folder) throws IOException {
     Path empty = Files.createFile(folder.resolve("ca.pem"));
 

@@ -305,6 +305,17 @@ class CheckUpgradeTest {
   }
 
   @Test
+  void aSecretThatAJarsErrorQuotesIsShownAsItsReference() throws IOException {
+    answers.clear();
+    Files.writeString(config.resolveSibling("fee"), "sesame");
+    Files.writeString(config, "settings.priced.fee = '${file:fee}'\n" + Files.readString(config));
+
+    assertThat(check(Jars.of(folder, Priced.class).toString()).unchecked())
+        .anyMatch(it -> it.contains("did not start here") && it.contains("${file:fee}"))
+        .noneMatch(it -> it.contains("sesame"));
+  }
+
+  @Test
   void realNodesPassOnlyOnceAllIsCheckedAndReviewed() throws Exception {
     Path sound = Jars.of(folder, Sound.class);
     Path doubtful = Jars.of(folder, Doubtful.class);

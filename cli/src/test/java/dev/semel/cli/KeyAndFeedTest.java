@@ -54,6 +54,16 @@ class KeyAndFeedTest extends OnHarness {
   }
 
   @Test
+  void theClustersOwnRecordsAreNotShown() throws Exception {
+    for (String target :
+        new String[] {"/v1/keys/semel/cluster", "/v1/keys/semel/cluster/records"}) {
+      for (int node = 1; node <= 3; node++) {
+        assertThat(nodes.get(node, target).status()).isEqualTo(404);
+      }
+    }
+  }
+
+  @Test
   void theOutboxListsRecordsPageByPage() throws Exception {
     transact("pages", "{'put': {'b1': 1, 'b2': [2], 'b3': 3, 'a': 0, 'c': 4}}");
     String target = "/v1/apps/outbox/pages/records?prefix=b&limit=2";

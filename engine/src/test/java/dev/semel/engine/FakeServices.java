@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /** Outside services. A call arrives in one task of the queue, and its reply in another. */
@@ -31,6 +32,9 @@ final class FakeServices implements Sender {
   int spooled;
 
   boolean spoolIsFull;
+
+  /** Hides the destinations' credentials. */
+  UnaryOperator<byte[]> mask = UnaryOperator.identity();
 
   static final ServiceAnswer OK = new ServiceAnswer(true, 200, "{}".getBytes(UTF_8));
   static final Result.Failed REFUSED = new Result.Failed("connection refused", false, 0);
@@ -144,6 +148,11 @@ final class FakeServices implements Sender {
       headers.put(header[0], header[1]);
     }
     return new Result.Response(status, headers::get, body.getBytes(UTF_8), false, 0);
+  }
+
+  @Override
+  public UnaryOperator<byte[]> secretMask() {
+    return mask;
   }
 
   @Override

@@ -75,6 +75,10 @@ public final class BucketStore implements ObjectStore {
       @Nullable Path authority) {
     /** It takes no profile, proxy or choice of endpoints from the machine. */
     public S3Client connect() {
+      return NoProfiles.during(this::build);
+    }
+
+    private S3Client build() {
       return S3Client.builder()
           .defaultsMode(DefaultsMode.STANDARD)
           .region(Region.of(region()))

@@ -92,7 +92,7 @@ public final class JarChecks {
       report.mend().add(name + " cannot be read as a jar: " + e);
       return false;
     } catch (IllegalArgumentException e) {
-      report.mend().add(String.valueOf(e.getMessage()));
+      report.mend().add(concealed(e.getMessage()));
       return false;
     }
   }
@@ -117,14 +117,25 @@ public final class JarChecks {
           .unchecked()
           .add(
               "the inputs of %s, which did not start here (%s); mend that, or run this on a node's machine, with its secrets"
-                  .formatted(application.name(), e.getCause() == null ? "it hangs" : e.getCause()));
+                  .formatted(
+                      application.name(),
+                      e.getCause() == null ? "it hangs" : concealed(e.getCause())));
       return false;
     }
   }
 
+  private JarSettings written() {
+    return logged == null ? file.writtenSettings() : logged;
+  }
+
+  /** What a jar's code says may quote a setting. */
+  private String concealed(@Nullable Object said) {
+    return ApplicationSecrets.conceal(String.valueOf(said), written(), file.folder());
+  }
+
   /** An operator's machine may lack the secrets, and most applications only keep their text. */
   private Settings settingsOf(String application) {
-    JarSettings written = logged == null ? file.writtenSettings() : logged;
+    JarSettings written = written();
     try {
       return ApplicationSecrets.fill(written, application, file.folder());
     } catch (IllegalArgumentException unreadSecret) {

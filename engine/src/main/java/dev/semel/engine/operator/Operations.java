@@ -1,10 +1,12 @@
 package dev.semel.engine.operator;
 
+import dev.semel.api.ReservedNames;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.MessageOperations;
 import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerOperations;
+import dev.semel.format.AppKey;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
@@ -15,6 +17,7 @@ import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
@@ -103,7 +106,7 @@ public final class Operations {
         }
       }
       case GroupRequest.ListEffects list -> list(list, then);
-      case GroupRequest.ListRecords list -> records.list(list, caller);
+      case GroupRequest.ListRecords list -> records.list(list, reply -> maskHistory(reply, caller));
       case GroupRequest.ReadChanges read -> feed.read(read, onceRead(caller));
       case GroupRequest.TimerOperation onTimers -> timers.serve(onTimers, then);
       case GroupRequest.ListMessages list -> messages.list(list, purges::orphans, then);
@@ -312,6 +315,28 @@ public final class Operations {
                 toReply.apply(found.stream().map(it -> it.shown(purges::orphans)).toList()));
           }
         });
+  }
+
+  /** A history's lines quote services' answers. Other records are as the application wrote them. */
+  private void maskHistory(GroupReply reply, Consumer<GroupReply> then) {
+    if (!(reply instanceof GroupReply.RecordList(List<RecordReport> page, boolean more))
+        || page.stream().noneMatch(Operations::isHistory)) {
+      then.accept(reply);
+      return;
+    }
+    UnaryOperator<byte[]> mask = ports.sender().secretMask();
+    Consumer<GroupReply> answer = onceRead(then);
+    ports.background(
+        () -> page.stream().map(it -> isHistory(it) ? it.masked(mask) : it).toList(),
+        masked -> {
+          if (!log.isStopped()) {
+            answer.accept(new GroupReply.RecordList(masked, more));
+          }
+        });
+  }
+
+  private static boolean isHistory(RecordReport record) {
+    return AppKey.nameOf(record.rowKey()).startsWith(ReservedNames.HISTORY);
   }
 
   /** Takes the result of a read of the store, and passes it on once the view is confirmed. */

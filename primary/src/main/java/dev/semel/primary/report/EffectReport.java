@@ -1,5 +1,7 @@
 package dev.semel.primary.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.format.effect.EffectId;
@@ -59,18 +61,21 @@ public record EffectReport(
       "an earlier primary's call may still be under way, so do not go by the service's records yet";
 
   public EffectReport withMayHaveActed(boolean may) {
-    return with(path, state, may, bodies);
+    return with(path, state, may, detail, bodies);
   }
 
-  /** Passes both bodies through a function that hides secrets. */
+  /**
+   * Passes both bodies and the detail, which may quote one, through a function that hides secrets.
+   */
   public EffectReport masked(UnaryOperator<byte[]> mask) {
-    return bodies == null
-        ? this
-        : with(
-            path,
-            state,
-            mayHaveActed,
-            new Bodies(
+    return with(
+        path,
+        state,
+        mayHaveActed,
+        detail.isEmpty() ? detail : new String(mask.apply(detail.getBytes(UTF_8)), UTF_8),
+        bodies == null
+            ? null
+            : new Bodies(
                 bodies.shape,
                 bodies.request == null ? null : bodies.request.map(mask),
                 bodies.status,
@@ -83,10 +88,12 @@ public record EffectReport(
         "/",
         state,
         mayHaveActed,
+        detail,
         bodies == null ? null : new Bodies(null, null, bodies.status, null));
   }
 
-  private EffectReport with(String shownPath, State next, boolean may, @Nullable Bodies shown) {
+  private EffectReport with(
+      String shownPath, State next, boolean may, String why, @Nullable Bodies shown) {
     return new EffectReport(
         id,
         destination,
@@ -99,7 +106,7 @@ public record EffectReport(
         attempts,
         repeats,
         may,
-        detail,
+        why,
         name,
         notAfter,
         cancelled,

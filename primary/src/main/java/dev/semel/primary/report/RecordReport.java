@@ -2,6 +2,7 @@ package dev.semel.primary.report;
 
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,5 +17,10 @@ public record RecordReport(long op, byte[] rowKey, byte @Nullable [] value, long
     boolean expires = row.value() != null && row.bucket() != Row.PERMANENT;
     return new RecordReport(
         op, row.key(), row.value(), expires ? clockZeroMillis + 1000 * row.bucket() : 0);
+  }
+
+  /** Passes the value through a function that hides secrets. */
+  public RecordReport masked(UnaryOperator<byte[]> mask) {
+    return value == null ? this : new RecordReport(op, rowKey, mask.apply(value), expiresMillis);
   }
 }

@@ -41,10 +41,12 @@ public final class MapAuthority implements Application {
     return List.of(key.record(MAP), key.record(VERSION), key.record(DEPLOYMENT));
   }
 
+  /** Whether a request would run its handlers or read its records, which are all that it has. */
   public static boolean isFor(GroupRequest request) {
     return switch (request) {
       case GroupRequest.Command command -> command.app().equals(APP);
       case GroupRequest.Query query -> query.app().equals(APP);
+      case GroupRequest.ListRecords list -> list.key().app().equals(APP);
       case GroupRequest.Operation _, GroupRequest.Claim _ -> false;
     };
   }
