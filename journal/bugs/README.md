@@ -206,6 +206,7 @@
 | [A shredded operator's token locked a node out](cluster/shredded-operator-token-locks-a-node-out.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
 | [A successor of the dead member's own release was refused](cluster/old-successor-is-refused-though-it-fits.md) | fixed |
+| [A token with `show` read the jars' settings](cluster/show-token-reads-the-jars-settings.md) | fixed |
 | [A tracing collector's secret reached the log](cluster/collectors-secret-reaches-the-log.md) | fixed |
 | [Adding a node made slow calls unknown](cluster/optional-move-drops-slow-calls.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
@@ -233,6 +234,7 @@
 | [Unfinished health checks filled the heap](cluster/unfinished-health-checks-fill-the-heap.md) | fixed |
 | [`check-upgrade` ignored the deployed settings](cluster/check-upgrade-ignores-the-deployed-settings.md) | fixed |
 | [`check-upgrade` missed a chosen key in a backlog](cluster/check-upgrade-misses-a-chosen-key-in-a-backlog.md) | fixed |
+| [`check-upgrade` printed a secret](cluster/check-upgrade-prints-a-secret.md) | fixed |
 | [`may-stop` counted a member whose disk had stopped](cluster/may-stop-counts-a-stuck-disk.md) | fixed |
 | [`nodes add` committed addresses at which nothing listened](cluster/nodes-add-takes-dead-addresses.md) | fixed |
 | [`nodes add` ended a drain](cluster/nodes-add-ends-a-drain.md) | fixed |
@@ -296,6 +298,7 @@
 | [A held refusal kept its own handler from running](effects/held-refusal-holds-its-handler.md) | fixed |
 | [A kept refusal had neither its body nor the provider's answer](effects/refused-call-loses-its-body.md) | fixed |
 | [A key that was claimed in the old form acted twice](effects/old-claim-makes-a-key-young.md) | fixed |
+| [A key's history showed a destination's credential](effects/history-shows-a-credential.md) | fixed |
 | [A keyed call's refusal was believed after every member had restarted](effects/refusal-is-believed-after-a-full-restart.md) | fixed |
 | [A keyed destination's unkeyed calls missed three protections of at-most-once calls](effects/unkeyed-calls-miss-three-protections.md) | fixed |
 | [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
@@ -752,6 +755,7 @@
 | [An effect took another's outcome after the restore that an alarm asked for](restore/effect-takes-anothers-outcome-after-an-alarm.md) | fixed |
 | [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | fixed |
 | [An upgrade made a false fork refuse its clients](restore/upgrade-turns-a-false-fork-into-503.md) | fixed |
+| [Another program's AWS profile stopped a node](restore/broken-aws-profile-stops-a-node.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
 | [Commands after a gap ran again after a restore to an earlier time](restore/ledger-ends-at-a-gap.md) | fixed |
