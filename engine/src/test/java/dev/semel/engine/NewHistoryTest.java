@@ -143,7 +143,10 @@ class NewHistoryTest {
     assertThat(alarms()).isEmpty();
     group.checkpoint();
     assertThat(((GroupReply.Done) group.newView().ask(order)).effects()).isEqualTo(ids);
-    assertThat(group.primary.report().destinations()).as("the old number is done").hasSize(1);
+    assertThat(group.primary.report().destinations())
+        .as("the old number is done, and only a fenced one is still watched")
+        .hasSize(kind == DestinationKind.FENCED ? 2 : 1)
+        .allMatch(it -> it.open() == 0);
   }
 
   @Test
@@ -208,7 +211,7 @@ class NewHistoryTest {
 
     detached.run();
     release();
-    assertThat(alarms()).singleElement().asString().contains("--incomplete");
+    assertThat(alarms()).as("both numbers").hasSize(2).allMatch(it -> it.contains("--incomplete"));
 
     archive().incomplete().run();
     release();

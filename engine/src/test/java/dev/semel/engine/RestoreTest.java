@@ -305,6 +305,8 @@ class RestoreTest {
     old.release();
     old.runSeconds(3);
     assertThat(receiver.closed).containsExactly(1L);
-    assertThat(old.newView().primary.report().destinations()).hasSameSizeAs(old.destinations);
+    receiver.closed.clear();
+    old.newView().runSeconds(3);
+    assertThat(old.report("pay").alarm()).as("and it goes on checking that").isNotNull();
   }
 }

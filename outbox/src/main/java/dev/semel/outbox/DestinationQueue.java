@@ -3,6 +3,7 @@ package dev.semel.outbox;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.calls.CallState.Doubt;
+import dev.semel.format.destination.AlarmCause;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold.Scope;
@@ -220,8 +221,12 @@ public final class DestinationQueue {
     destinationState.update(next);
   }
 
-  void whenRollbackIsProved(Runnable action) {
-    destinationState.whenRollbackIsProved(action);
+  void whenAlarmIsRaised(Consumer<AlarmCause> action) {
+    destinationState.whenAlarmIsRaised(action);
+  }
+
+  void haltWith(DestinationRecord other) {
+    destinationState.haltWith(other);
   }
 
   /** Notes that an outcome handler of this queue has emitted to another, during a drain. */

@@ -2,7 +2,9 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.format.destination.AlarmCause;
 import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Holds;
@@ -62,7 +64,10 @@ public final class DestinationQueues {
     addLeftOver(view, declared, metadata.destinations());
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
     for (DestinationQueue queue : queues) {
-      queue.whenRollbackIsProved(() -> onRollbackProved(queue.name()));
+      queue.whenAlarmIsRaised(cause -> onAlarm(queue, cause));
+      if (queue.record().halted()) {
+        relayAlarm(queue);
+      }
       String why = queue.record().holds().reasons().get(Hold.EXACT_RESTORE);
       if (Hold.RELEASED_UNCONFIRMED.equals(why) && !queue.isUndeclared()) {
         unconfirmed.add(queue.name());
@@ -114,7 +119,8 @@ public final class DestinationQueues {
         DestinationQueue queue = new DestinationQueue(view, finisher, number, inherited, false);
         long lifetimeMillis =
             DestinationMatching.keyLifetimeMillis(finisher.destination(), inherited);
-        queue.update(queue.record().withKeyLifetime(lifetimeMillis));
+        DestinationRecord record = queue.record().withKeyLifetime(lifetimeMillis);
+        queue.update(record.kind() == DestinationKind.FENCED ? record.watched() : record);
         queuesByNumber[number] = queue;
       } else if (needsQueue(inherited) && queuesByNumber[number] == null) {
         DestinationLimits standIn =
@@ -128,14 +134,15 @@ public final class DestinationQueues {
   }
 
   /**
-   * The settings by which a retired destination is called, while it has effects or owes a fence or
-   * a report.
+   * The settings by which a retired destination is called, while it has effects or its restore is
+   * pending. A fenced one is then watched for good, since no other number shows that the receiver
+   * has lost its effects.
    */
   private static @Nullable DestinationLimits finisherOf(
       AppliedDestination logged, Collection<DestinationLimits> declared) {
     DestinationRecord record = logged.record();
     boolean hasWork =
-        logged.sequences().open() > 0 || record.restore().isPending() || record.owesReport();
+        logged.sequences().open() > 0 || record.restore().isPending() || record.isWatched();
     return declared.stream()
         .filter(
             it ->
@@ -232,6 +239,22 @@ public final class DestinationQueues {
 
   private boolean awaitsReceiver(String name) {
     return named(name).stream().anyMatch(it -> !it.isUndeclared() && it.record().awaitsReceiver());
+  }
+
+  private void onAlarm(DestinationQueue witness, AlarmCause cause) {
+    relayAlarm(witness);
+    if (cause == AlarmCause.LOG_WENT_BACK) {
+      onRollbackProved(witness.name());
+    }
+  }
+
+  /** All of a name's numbers of one kind call the same receiver, so they halt together. */
+  private void relayAlarm(DestinationQueue halted) {
+    for (DestinationQueue other : named(halted.name())) {
+      if (other.kind() == halted.kind()) {
+        other.haltWith(halted.record());
+      }
+    }
   }
 
   /**

@@ -98,8 +98,7 @@ public final class OperatorControls {
 
   /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
   public void clearAlarm() {
-    destinationState.update(
-        destinationState.record().withHolds(destinationState.holds().without(Hold.ALARM::equals)));
+    destinationState.update(destinationState.record().withoutAlarm());
     if (fence != null) {
       fence.acceptStore();
     }

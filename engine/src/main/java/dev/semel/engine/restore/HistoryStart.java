@@ -4,6 +4,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.Range;
+import dev.semel.format.destination.AlarmCause;
 import dev.semel.format.destination.CallRecord;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
@@ -25,10 +26,12 @@ import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and stores the entries that turn a group's restored state into a new history's first. */
@@ -87,11 +90,22 @@ final class HistoryStart {
     boolean exact = cut.exact() && complete;
     Map<String, String> addresses = ledger.destinations().addresses();
     int count = restored.destinations().size();
-    boolean wentBack = hasGoneBack();
+    boolean wentBack = hasGoneBack(ledger);
+    List<DestinationRecord> live = new ArrayList<>();
     for (int number = 1; number <= count; number++) {
       AppliedDestination destination = restored.destinations().get(number - 1);
-      DestinationRecord record = forgetReceiverIfFinished(number, destination);
+      long issued = destination.sequences().issued();
+      ReceiverEvidence evidence =
+          ledger.destinations().evidence(destination.record().history(cut.history()), number);
+      DestinationRecord record =
+          evidence.addedTo(forgetIfUnwatched(number, destination), issued, complete, exact);
+      if (!record.isRetired()) {
+        live.add(record);
+      }
       if (!exact) {
+        for (Range range : evidence.excusedThrough(issued)) {
+          entry().setExcused(number, range, true);
+        }
         record = settle(number, record, ledger);
         record =
             record.withAddress(addresses.getOrDefault(record.name(), record.calls().address()));
@@ -105,12 +119,6 @@ final class HistoryStart {
       if (record.kind() != DestinationKind.FENCED) {
         record = record.withLease(leaseMillis(record, ledger));
       }
-      // Such an alarm was raised by the last restore's first fence, or asks for this very restore.
-      // The next fence raises it again if it holds.
-      if ((!exact && record.isRetired() && record.restore().isPending())
-          || (!complete && record.holds().asksForIncompleteRestore())) {
-        record = record.withHolds(record.holds().without(hold -> hold == Hold.ALARM));
-      }
       // A restore by an earlier release may not have reached its receiver yet.
       boolean unasked =
           record.kind() == DestinationKind.FENCED
@@ -119,25 +127,22 @@ final class HistoryStart {
       if (unasked || (wentBack && record.kind() == DestinationKind.FENCED && !record.isRetired())) {
         entry().uncertainAbove(number, 0);
       }
-      retire(
-          number,
-          record.afterRestore(destination.sequences().issued()),
-          ledger,
-          complete && !unasked);
+      retire(number, record.afterRestore(issued), ledger, complete && !unasked);
     }
     // The numbers that only dropped entries used stay taken, so that their receivers are asked too.
     for (DestinationRecord record; (record = ledger.destinations().numbered(++count)) != null; ) {
       if (restored.destinations().stream().anyMatch(it -> it.record().holds().awaitRetries())) {
         record = record.withHold(Hold.RESTORE, Hold.AWAITS_RETRIES);
       }
-      boolean isAsked = complete && record.kind() == DestinationKind.FENCED;
+      ReceiverEvidence evidence =
+          ledger.destinations().evidence(record.history(cut.history()), count);
+      record = evidence.addedTo(record, 0, complete, exact);
+      boolean isAsked = (complete || record.halted()) && record.kind() == DestinationKind.FENCED;
       retire(count, isAsked ? record.afterRestore(0) : record, ledger, complete);
     }
     // The first metadata names this history's own numbers, in case the archive loses all the rest.
-    for (AppliedDestination destination : restored.destinations()) {
-      if (!destination.record().isRetired()) {
-        entry().destination(count++, successorOf(destination.record(), ledger));
-      }
+    for (DestinationRecord old : live) {
+      entry().destination(count++, successorOf(old, ledger));
     }
     if (!exact) {
       writeDoubt(proved == null ? restored : proved, addresses);
@@ -161,23 +166,20 @@ final class HistoryStart {
    * Whether a receiver has shown that this log went back while it issued sequences. It may then
    * have issued some of them twice, at any receiver, and nothing says from where on.
    */
-  private boolean hasGoneBack() {
-    return restored.destinations().stream()
-        .map(AppliedDestination::record)
-        .anyMatch(it -> !it.isRetired() && it.holds().asksForIncompleteRestore());
+  private boolean hasGoneBack(RestoreLedger ledger) {
+    return Stream.concat(
+            restored.destinations().stream().map(AppliedDestination::record),
+            ledger.destinations().lastRecords())
+        .anyMatch(it -> !it.isRetired() && it.isHaltedBy(AlarmCause.LOG_WENT_BACK));
   }
 
   /**
-   * A retired number that has finished hears of no alarm that an operator clears, so what it knows
-   * of its receiver may be stale. The name's later numbers check the store, and this one is asked
-   * only whether the archive was complete.
+   * The name's later numbers check the store of an {@linkplain ReceiverEvidence#isUnwatched
+   * unwatched} one, which is asked only whether the archive was complete.
    */
-  private DestinationRecord forgetReceiverIfFinished(int number, AppliedDestination destination) {
+  private DestinationRecord forgetIfUnwatched(int number, AppliedDestination destination) {
     DestinationRecord record = destination.record();
-    if (record.kind() != DestinationKind.FENCED
-        || !record.isRetired()
-        || record.awaitsReceiver()
-        || destination.sequences().open() > 0) {
+    if (!ReceiverEvidence.isUnwatched(destination)) {
       return record;
     }
     long issued = destination.sequences().issued();
@@ -259,8 +261,6 @@ final class HistoryStart {
 
   /** Gives each open effect the progress that the ledger has for it. */
   private DestinationRecord settle(int number, DestinationRecord record, RestoreLedger ledger) {
-    ReceiverRecord receiver = record.receiver();
-    long forgiven = receiver.forgivenThrough();
     long unknown = 0;
     long reopened = 0;
     // Storing an entry rewrites pages, so each page gets a new cursor.
@@ -275,23 +275,14 @@ final class HistoryStart {
         if (sequence >= from && !fate.equals(effect.row().progress())) {
           entry().amend(number, sequence, effect.row().with(fate));
           reopened += effect.row().progress() instanceof EffectProgress.Answered ? 1 : 0;
-          if (record.kind() == DestinationKind.FENCED && fate instanceof EffectProgress.Answered) {
-            // The answer may be an operator's, for an effect that the receiver never took.
-            entry().setExcused(number, new Range(sequence, sequence), true);
-            forgiven = Math.max(forgiven, sequence);
-          }
         }
       }
       from = page.through() + 1;
     }
     // Loading the rows corrects only a count that is too low.
     Stuck stuck = record.stuck();
-    return record
-        .withStuck(
-            new Stuck(unknown, Math.max(0, stuck.pendingOutcomes() - reopened), stuck.refusals()))
-        .withReceiver(
-            new ReceiverRecord(
-                receiver.store(), forgiven, receiver.highest(), receiver.reservations()));
+    return record.withStuck(
+        new Stuck(unknown, Math.max(0, stuck.pendingOutcomes() - reopened), stuck.refusals()));
   }
 
   private EntryWriter entry() {

@@ -4,7 +4,9 @@ import dev.semel.format.destination.CallRecord;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.entry.GroupMetadata;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a restore has read about a group's destinations, in the restored history and later ones. */
@@ -21,7 +24,15 @@ final class LedgerDestinations {
   /** The destinations of each history, as of its last entry that was read. */
   private final Map<Long, List<AppliedDestination>> lastDestinations = new LinkedHashMap<>();
 
+  /** The later histories of which one state was read. Each knows only what its restore had read. */
+  private final Set<Long> idle = new HashSet<>();
+
   void add(long history, GroupMetadata metadata) {
+    if (lastDestinations.isEmpty() || lastDestinations.containsKey(history)) {
+      idle.remove(history);
+    } else {
+      idle.add(history);
+    }
     lastDestinations.put(history, metadata.destinations());
     for (AppliedDestination destination : metadata.destinations()) {
       DestinationRecord record = destination.record();
@@ -42,9 +53,7 @@ final class LedgerDestinations {
    * used.
    */
   long longest(String name, ToLongFunction<CallRecord> millis) {
-    return lastDestinations.values().stream()
-        .flatMap(List::stream)
-        .map(AppliedDestination::record)
+    return lastRecords()
         .filter(it -> it.name().equals(name) && !it.isRetired())
         .mapToLong(it -> millis.applyAsLong(it.calls()))
         .max()
@@ -63,6 +72,23 @@ final class LedgerDestinations {
       }
     }
     return issued;
+  }
+
+  /** What is known of the number that this history owns. Some history must have had it. */
+  ReceiverEvidence evidence(long owner, int number) {
+    List<AppliedDestination> ends = new ArrayList<>();
+    lastDestinations.forEach(
+        (history, all) -> {
+          if (number <= all.size() && all.get(number - 1).record().history(history) == owner) {
+            ends.add(idle.contains(history) ? 0 : ends.size(), all.get(number - 1));
+          }
+        });
+    return new ReceiverEvidence(ends);
+  }
+
+  /** The last record of each number in each history. */
+  Stream<DestinationRecord> lastRecords() {
+    return lastDestinations.values().stream().flatMap(List::stream).map(AppliedDestination::record);
   }
 
   /** A blank record for the last destination that had this number, or null if none had. */

@@ -17,8 +17,8 @@ public enum DestinationField implements Fields.Field {
   RETIRED(9),
   /** What a retired destination adds to its views, to stay above another history's fence. */
   VIEW_LIFT(10),
-  /** 1 until the receiver of a retired destination has heard that all its effects are closed. */
-  OWES_REPORT(26),
+  /** 1 if every primary checks the receiver of this retired destination, even once it has ended. */
+  WATCHED(26),
   /** 1 plus the last sequence that had been issued when its latest alarm was raised. */
   ISSUED_AT_ALARM(40),
   // Tag 41 is retired. Levels 8 to 11 stored it, and it is ignored.
@@ -34,6 +34,8 @@ public enum DestinationField implements Fields.Field {
    * receiver has shown that it took no later one.
    */
   ISSUED_AT_RESTART(97),
+  /** 1 plus the {@link AlarmCause} of its alarm, from feature level 13 on. */
+  ALARM_CAUSE(98),
   ;
 
   private final int tag;

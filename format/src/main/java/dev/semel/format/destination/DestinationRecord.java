@@ -64,6 +64,21 @@ public record DestinationRecord(
     return holds.reasons().getOrDefault(Hold.ALARM, "");
   }
 
+  public boolean isHaltedBy(AlarmCause cause) {
+    long code = fields.number(DestinationField.ALARM_CAUSE);
+    return halted()
+        && (code == 0 ? AlarmCause.ofUncoded(alarm()) == cause : code == cause.ordinal() + 1);
+  }
+
+  public DestinationRecord withAlarmCause(AlarmCause cause) {
+    return withFields(fields.with(DestinationField.ALARM_CAUSE, cause.ordinal() + 1));
+  }
+
+  public DestinationRecord withoutAlarm() {
+    return withHolds(holds.without(Hold.ALARM::equals))
+        .withFields(fields.with(DestinationField.ALARM_CAUSE, 0));
+  }
+
   public boolean paused() {
     return holds.has(Hold.PAUSE);
   }
@@ -143,12 +158,12 @@ public record DestinationRecord(
     return fields.number(DestinationField.RETIRED) != 0;
   }
 
-  public boolean owesReport() {
-    return fields.number(DestinationField.OWES_REPORT) != 0;
+  public boolean isWatched() {
+    return fields.number(DestinationField.WATCHED) != 0;
   }
 
-  public DestinationRecord withReportOwed(boolean owed) {
-    return withFields(fields.with(DestinationField.OWES_REPORT, owed ? 1 : 0));
+  public DestinationRecord watched() {
+    return withFields(fields.with(DestinationField.WATCHED, 1));
   }
 
   /** The record once every member has restarted, on disks that may have been put back. */

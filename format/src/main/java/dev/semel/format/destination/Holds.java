@@ -30,11 +30,6 @@ public record Holds(Map<Hold, String> reasons, Scope scope) {
     return reasons.getOrDefault(Hold.RESTORE, "").startsWith(Hold.INCOMPLETE);
   }
 
-  /** Whether an alarm says that the log went back, and names that restore as its cure. */
-  public boolean asksForIncompleteRestore() {
-    return reasons.getOrDefault(Hold.ALARM, "").contains("--incomplete");
-  }
-
   public boolean stop(Scope calls) {
     return scope.compareTo(calls) >= 0;
   }

@@ -70,17 +70,6 @@ public final class ClosedReports {
     reported = List.of();
   }
 
-  /**
-   * Whether the receiver has confirmed some ranges, and no more are closed. A new view knows of
-   * none until it has read the stored effects.
-   */
-  public boolean isUpToDate() {
-    return inFlight == 0
-        && closed.isEmpty()
-        && !reported.isEmpty()
-        && reported.equals(closedRanges.get());
-  }
-
   /** Makes a report if one is due. Each call gets a new callback from {@code replies}. */
   public void advance(Supplier<Consumer<Result.OfFence>> replies, long nowNanos) {
     if (nowNanos - dueNanos >= 0 && inFlight == 0 && closed.isEmpty()) {

@@ -2,6 +2,8 @@ package dev.semel.outbox.effect;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.destination.AlarmCause;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.DestinationRecord.Stuck;
@@ -17,6 +19,7 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** One destination's latest record, which may not have committed, and its last error. */
@@ -50,7 +53,7 @@ public final class DestinationState {
   private DestinationChannel channel;
 
   private String lastError = "";
-  private Runnable onRollbackProved = () -> {};
+  private Consumer<AlarmCause> onAlarm = _ -> {};
   private LongConsumer onCalledOff = _ -> {};
 
   // What keyScope last made, and of which account.
@@ -197,12 +200,43 @@ public final class DestinationState {
    * Stops all calls until an operator clears the alarm: going on could repeat or lose an action.
    */
   public void halt(String why) {
+    raise(why, AlarmCause.RECEIVER_WENT_BACK);
+  }
+
+  /** Halts because the receiver knows of calls that this log lacks. */
+  public void haltForRollback(String sign) {
+    String advice =
+        record.isRetired()
+            ? "; the archive was incomplete, so restore this cluster again with --incomplete"
+            : "; restore this cluster with --incomplete, or declare the destination under a new name";
+    raise(sign + advice, AlarmCause.LOG_WENT_BACK);
+  }
+
+  /** Halts with the alarm of another number of this name, so that one command clears both. */
+  public void haltWith(DestinationRecord other) {
     if (!record.halted()) {
-      long issued = log.entry().issued(channel.number());
-      record =
-          record.withFields(record.fields().with(DestinationField.ISSUED_AT_ALARM, issued + 1));
+      update(coded(AlarmCause.RELAYED).withHold(Hold.ALARM, other.alarm()));
     }
-    hold(Hold.ALARM, why);
+  }
+
+  private void raise(String why, AlarmCause cause) {
+    if (!record.halted()) {
+      record = coded(cause);
+      hold(Hold.ALARM, why);
+      onAlarm.accept(cause);
+    }
+  }
+
+  /** The record with the fields that describe a new alarm. */
+  private DestinationRecord coded(AlarmCause cause) {
+    long issued = log.entry().issued(channel.number());
+    DestinationRecord next =
+        record.withFields(record.fields().with(DestinationField.ISSUED_AT_ALARM, issued + 1));
+    return log.featureLevel() >= FeatureLevel.STORED_EFFECTS ? next.withAlarmCause(cause) : next;
+  }
+
+  public void whenAlarmIsRaised(Consumer<AlarmCause> action) {
+    onAlarm = action;
   }
 
   public void whenCalledOff(LongConsumer action) {
@@ -211,25 +245,6 @@ public final class DestinationState {
 
   void callOff(long sequence) {
     onCalledOff.accept(sequence);
-  }
-
-  public void whenRollbackIsProved(Runnable action) {
-    onRollbackProved = action;
-  }
-
-  /**
-   * Halts because the receiver knows of calls that this log lacks, and holds the other
-   * destinations. The advice marks the alarm for {@link Holds#asksForIncompleteRestore}.
-   */
-  public void haltForRollback(String sign) {
-    if (!record.halted()) {
-      halt(
-          sign
-              + (record.isRetired()
-                  ? "; the archive was incomplete, so restore this cluster again with --incomplete"
-                  : "; restore this cluster with --incomplete, or declare the destination under a new name"));
-      onRollbackProved.run();
-    }
   }
 
   /** Logs a hold, unless one of its kind stands already. */

@@ -63,7 +63,6 @@ public final class FencedProtocol implements CallProtocol {
 
   private final Lease lease;
   private final ClosedReports reports;
-  private final boolean isRetired;
 
   private boolean confirmed;
   private long reservedThrough;
@@ -98,7 +97,6 @@ public final class FencedProtocol implements CallProtocol {
     this.reservationCheck = new ReservationCheck(ports, destinationState);
     this.unanswered = unanswered;
     this.doubts = doubts;
-    isRetired = destinationState.record().isRetired();
     this.sequences = sequences;
     DestinationRecord record = destinationState.record();
     this.earlierTimeoutNanos =
@@ -171,9 +169,6 @@ public final class FencedProtocol implements CallProtocol {
     this.busy = busy;
     unanswered.forgetEnded(nowNanos);
     logTimeout(nowNanos);
-    if (isRetired) {
-      logWhetherReportIsOwed();
-    }
     // A later view of this log would have had a majority, which could not confirm this one now.
     if (roundAfterRejection > 0 && primaryLog.confirmedRound() >= roundAfterRejection) {
       roundAfterRejection = 0;
@@ -207,18 +202,6 @@ public final class FencedProtocol implements CallProtocol {
     }
     if (destinationState.allowsCalls() && !destinationState.holds().stop(Hold.Scope.EFFECTS)) {
       reservationCheck.advance(nowNanos);
-    }
-  }
-
-  /** A later primary drops a retired destination that has no work, so the log must show this. */
-  private void logWhetherReportIsOwed() {
-    DestinationRecord record = destinationState.record();
-    boolean owed =
-        sequences.open() > 0
-            || record.restore().isPending()
-            || (record.owesReport() && sequences.issued() > 0 && !reports.isUpToDate());
-    if (owed != record.owesReport()) {
-      destinationState.update(record.withReportOwed(owed));
     }
   }
 

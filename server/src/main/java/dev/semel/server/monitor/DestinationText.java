@@ -28,7 +28,9 @@ public final class DestinationText {
   /** More groups than this are counted, and not listed. */
   private static final int MOST_GROUPS = 16;
 
-  /** One group's report. A group has two for one name while effects of an earlier kind are open. */
+  /**
+   * One group's report. A group may have several for one name, after a restore or a change of kind.
+   */
   record InGroup(int group, DestinationReport report) {}
 
   private DestinationText() {}
@@ -120,8 +122,8 @@ public final class DestinationText {
     }
     List<InGroup> paused = where(reports, DestinationReport::paused);
     if (!paused.isEmpty()) {
-      long groups = paused.size();
-      troubles.add(groups == reports.size() ? "paused" : "paused in " + groups + " groups");
+      long groups = paused.stream().map(InGroup::group).distinct().count();
+      troubles.add(paused.size() == reports.size() ? "paused" : "paused in " + groups + " groups");
     }
     List<InGroup> undeclared = where(reports, DestinationReport::undeclared);
     if (!undeclared.isEmpty()) {
