@@ -29,6 +29,8 @@ These were weighed by reasoning. None was measured.
 
 A relayed alarm has a code of its own. Otherwise a retired number's "the archive was incomplete" would read as a live number's "the log went back", which makes every open effect unknown.
 
+A finished number that hears `stale-view` raises no alarm. It can send nothing, and since it is now watched for good, that alarm would never end.
+
 ## Cost
 
 Each restore adds one idle queue for each fenced destination and group, for good. It makes one fence in each view, and one report every 10 s if it ever had an effect. A receiver must keep the state of the old sources. A cluster that was never restored pays nothing.

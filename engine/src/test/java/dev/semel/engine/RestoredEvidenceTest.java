@@ -201,6 +201,21 @@ class RestoredEvidenceTest extends RestoreFixture {
     assertThat(pay.actions).containsExactly("1", "2");
   }
 
+  @Test
+  void anotherHistorysFenceOnAFinishedSourceHaltsNothing() {
+    start(DestinationKind.FENCED);
+    book(1);
+    archive().run();
+    resume();
+    pay.fence = Long.MAX_VALUE / 4;
+
+    group.newView().runSeconds(5);
+    book(2);
+
+    assertThat(alarms()).isEmpty();
+    assertThat(pay.actions).containsExactly("1", "2");
+  }
+
   /** Below level 13 the alarm has no code, so its stored words count. */
   @ParameterizedTest
   @CsvSource({

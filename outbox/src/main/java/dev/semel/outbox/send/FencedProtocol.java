@@ -349,6 +349,9 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   private void noteIfRejected(Result.Failure failure) {
+    if (destinationState.record().isRetired() && sequences.open() == 0) {
+      return; // It sends nothing more, so another history's fence on its source endangers nothing.
+    }
     if (failure instanceof Result.StaleView(long knownView)
         && knownView > destinationState.channel().view()
         && roundAfterRejection == 0
