@@ -1,5 +1,7 @@
 # What a cut keeps of a destination
 
+Status: in force.
+
 ## The problem
 
 Five scripts of an outside check by a model showed one mistake: what a history knew of a receiver was tied to something that ends. It went with the commands that `--at` drops, or with the queue of a retired number. The receiver itself does not go back with either.
