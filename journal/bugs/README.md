@@ -708,12 +708,15 @@
 | [A restore could leave a list wrong, or run a saga's undo message again](restore/restores-upset-lists-and-undo-messages.md) | fixed |
 | [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
 | [A restore ignored what a follower had noted](restore/restore-ignores-a-followers-note.md) | fixed |
+| [A restore knew an alarm by its words](restore/alarm-known-by-its-words.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
 | [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |
+| [A restore to an earlier time forgot what a destination had shown since](restore/cut-forgets-what-a-destination-showed.md) | fixed |
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
 | [A restore to an earlier time trusted a hybrid clock that ran ahead](restore/cut-trusts-a-fast-hybrid-clock.md) | fixed |
 | [A restore to before a purge lost the calls that the purge had withdrawn](restore/restore-before-a-purge-loses-calls.md) | fixed |
 | [A restored call was repeated while the old cluster's call still ran](restore/restored-call-is-repeated-while-its-twin-runs.md) | fixed |
+| [A restored cluster missed a receiver's loss, or called it while halted](restore/retired-number-is-judged-alone.md) | fixed |
 | [A restored cluster sent new effects past an alarm](restore/restore-sends-past-an-alarm.md) | fixed |
 | [A restored effect repeated an action of another history](restore/restored-effect-repeats-another-history.md) | fixed |
 | [A retry's timer booked twice after a second restore](restore/retrys-timer-books-twice-after-a-second-restore.md) | fixed |
