@@ -1,6 +1,6 @@
-# A message to the outbox can choose a provider's key
+# A message to the outbox could choose a provider's key
 
-Status: open.
+Status: fixed.
 
 **Found by** an outside check by a model.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** The outbox lets a timer or a message have a chosen key, since an earlier release may have accepted it. It cannot tell a new message from an old one.
 
-**The fix to make.** The sender's run should fail, for a jar and a worker alike. What is stored already must go on as before: the outbox's own chains, and a message that a library has queued.
+**Fix.** The sender's run fails, for a jar and a worker alike. What is stored already goes on as before: the outbox's own chains, and a message that a library has queued.
 
-**Test.** `SentChosenKeysTest`, which is expected to fail.
+**Test.** `SentChosenKeysTest`.

@@ -74,6 +74,9 @@ final class EmittedEffects {
     Intent intent =
         new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect), shape);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
+    if (target != null && nextOrigin == null) { // A stored one was checked when it was stored.
+      MessageRules.checkInput(appKey.app(), effect, body);
+    }
     return new Emitted(effect.destination(), intent, target, effect.onceName(), nextOrigin, join);
   }
 

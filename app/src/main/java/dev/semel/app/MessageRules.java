@@ -3,10 +3,13 @@ package dev.semel.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.api.Effect;
 import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
+import java.util.stream.Stream;
 
 /** Refuses the messages that no jar could ever run, on a primary and in the test kit. */
 public final class MessageRules {
@@ -18,6 +21,10 @@ public final class MessageRules {
               + HandlerLimits.MESSAGE_HOPS
               + " times in a row; look for a loop");
 
+  public static final String NO_CHOSEN_KEY =
+      "a call takes no idempotencyKey any more; name its action with once, and emit it from the one key that owns that action";
+
+  private static final String CHOSEN_KEY = "idempotencyKey";
   private static final int LONGEST_NAME = 1024;
 
   private MessageRules() {}
@@ -40,6 +47,28 @@ public final class MessageRules {
     } else if (message.destination().equals(AppKey.MAP_APP)) {
       throw new IllegalArgumentException(Handlers.noneNamed(AppKey.MAP_APP));
     }
+  }
+
+  /**
+   * Refuses a new message to the built-in outbox whose calls choose their keys. The outbox cannot
+   * tell it from one that an earlier release has accepted, and passes only those on itself.
+   */
+  static void checkInput(String sender, Effect message, byte[] input) {
+    if (message.destination().equals(Handlers.OUTBOX)
+        && !sender.equals(Handlers.OUTBOX)
+        && new String(input, UTF_8).contains(CHOSEN_KEY)
+        && choosesKey(ValueJson.read(input, JsonNode.class))) {
+      throw new MalformedInput(NO_CHOSEN_KEY);
+    }
+  }
+
+  /** Looks into a transact, one of its calls or one of its timers, and not into users' values. */
+  private static boolean choosesKey(JsonNode part) {
+    return part.hasNonNull(CHOSEN_KEY)
+        || (part.has("transact") && choosesKey(part.get("transact")))
+        || Stream.of("effects", "then", "otherwise", "schedule")
+            .flatMap(name -> part.path(name).valueStream())
+            .anyMatch(MessageRules::choosesKey);
   }
 
   /** The target of a message that has been checked, and whose input has this size as JSON. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
+import dev.semel.app.MessageRules;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
 import java.time.OffsetDateTime;
@@ -50,8 +51,7 @@ public record ChainedCall(
 
   static final String APP = Handlers.OUTBOX;
   static final String COMMAND = "transact";
-  public static final String NO_CHOSEN_KEY =
-      "a call takes no idempotencyKey any more; name its action with once, and emit it from the one key that owns that action";
+  public static final String NO_CHOSEN_KEY = MessageRules.NO_CHOSEN_KEY;
   private static final int MOST_ENTRIES = 32;
 
   public ChainedCall {

@@ -12,7 +12,6 @@ import dev.semel.testkit.Sandbox;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application that sends messages to the built-in outbox. */
 class SentChosenKeysTest implements Application {
@@ -38,7 +37,6 @@ class SentChosenKeysTest implements Application {
   }
 
   @Test
-  @ExpectedToFail("Known issue: message-to-the-outbox-may-choose-a-key")
   void aChosenKeyFailsItsSenderWhereverItIsNested() {
     Sandbox semel = new Sandbox(this, Map.of());
 
