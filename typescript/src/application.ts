@@ -83,24 +83,18 @@ export class Application {
 
   /** Adds a command, which a client, a timer, a message or a webhook can run. What it returns is the reply. */
   command<I, R>(name: string, options: CommandOptions<I>, handler: (tx: Transaction, input: I) => Immediate<R>): this {
-    return this.#add("command", name, options.destinations ?? [], (tx, question) => {
-      let input: I;
-      try {
-        input = options.input(question.input);
-      } catch (thrown) {
-        throw new Failure("malformed", messageOf(thrown));
-      }
-      return handler(tx, immediate(input));
-    });
+    return this.#add("command", name, options.destinations ?? [], (tx, { input }) =>
+      handler(tx, checked(input, options)),
+    );
   }
 
   /** Adds a command that only timers, messages and webhooks can run. A client gets 404, whatever its token. */
   internal<I, R>(name: string, options: CommandOptions<I>, handler: (tx: Transaction, input: I) => Immediate<R>): this {
-    return this.command(name, options, (tx, input) => {
+    return this.#add("command", name, options.destinations ?? [], (tx, { input }) => {
       if (tx.cause === "client") {
         throw new Failure("missing", `${name} is an internal command, which only timers, messages and webhooks run`);
       }
-      return handler(tx, input);
+      return handler(tx, checked(input, options));
     });
   }
 
@@ -137,7 +131,9 @@ export class Application {
     if (this.#lists === undefined) {
       const lists = new StateLists();
       this.command("~relist", { input: () => null }, (tx) => lists.update(tx));
-      this.query("~tracking", ({ key }) => ({ history: this.#history?.keys(key) ?? false, lists: lists.states() }));
+      // A listing asks of the key ~, which is none of the application's.
+      const hasHistory = (key: string) => this.#history !== undefined && (key === "~" || this.#history.keys(key));
+      this.query("~tracking", ({ key }) => ({ history: hasHistory(key), lists: lists.states() }));
       this.#lists = lists;
     }
     return this.#lists;
@@ -250,8 +246,9 @@ export class Application {
     const lists = question.kind === "query" || question.name === "~relist" ? undefined : this.#lists;
     if (lists && question.origin === undefined) throw new Error("histories and lists need every node to be upgraded");
     const tracked = lists && new TrackedRun(this.name, tx, this.#history, lists);
+    if (question.kind === "outcome") tracked?.hear(outcomeIn(question));
     const reply = writeJson(immediate(handler.run(tracked ?? tx, question)));
-    tracked?.end(question.name, question.kind === "outcome" ? outcomeIn(question) : undefined);
+    tracked?.end(question.name);
     return `"reply":${reply},"destinations":${handler.destinations},"transact":${tx.transact()}`;
   }
 
@@ -264,6 +261,16 @@ export class Application {
   #lacks(kind: Kind, name: string): string {
     return `${this.name} has no ${kind === "outcome" ? "outcome handler" : kind} named ${name}`;
   }
+}
+
+function checked<I>(given: unknown, options: CommandOptions<I>): I {
+  let input: I;
+  try {
+    input = options.input(given);
+  } catch (thrown) {
+    throw new Failure("malformed", messageOf(thrown));
+  }
+  return immediate(input);
 }
 
 function outcomeIn({ input, context, joined }: Question): Outcome {

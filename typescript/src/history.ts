@@ -9,6 +9,14 @@ export interface HistoryOptions {
   answerBytes?: number;
 }
 
+/** @internal */
+export interface Heard {
+  cause: string;
+  context: string;
+  status: number;
+  answer: string;
+}
+
 /** @internal What a run writes under this name becomes its key's next line. */
 export const NEW_LINE = "~h/+";
 const LONGEST_TEXT = 200;
@@ -42,18 +50,28 @@ export class History {
     this.#answerBytes = answerBytes;
   }
 
-  add(tx: Transaction, ran: string, outcome: Outcome | undefined, did: string[][]): void {
+  /** What the lines will say of a run's outcomes. Take it before the handler, which may change their bodies. */
+  hear(outcome: Outcome): Heard[] {
+    return joinedIn(outcome).outcomes.map((each) => ({
+      cause: each.state,
+      context: each.context,
+      status: each.status ?? 0,
+      answer: this.#answerOf(each),
+    }));
+  }
+
+  add(tx: Transaction, ran: string, heard: Heard[] | undefined, did: string[][]): void {
     const at = +tx.roughNow();
     const lines =
-      outcome === undefined
+      heard === undefined
         ? [{ at, cause: tx.cause, ran, event: tx.eventId ?? "", did }]
-        : joinedIn(outcome).outcomes.map((each, index, all) => ({
+        : heard.map((each, index, all) => ({
             at,
-            cause: each.state,
+            cause: each.cause,
             ran,
             context: cut(ran.startsWith("~saga-join/") ? JSON.parse(each.context)[2] : each.context),
-            status: each.status ?? 0,
-            answer: this.#answerOf(each),
+            status: each.status,
+            answer: each.answer,
             did: index + 1 < all.length ? [] : did,
           }));
     tx.put(NEW_LINE, (lines.length === 1 && lines[0]) || { lines }, this.lifetime);

@@ -303,9 +303,13 @@ export class Sandbox {
 
     const changed = [...decision.unschedule, ...Object.keys(decision.schedule)];
     this.#timers = this.#timers.filter((it) => it.key !== key || !(decision.purge || changed.includes(it.name)));
-    for (const [name, { at = "", after, command, input }] of Object.entries(decision.schedule)) {
-      const due = after === undefined ? Date.parse(at) : this.#now + millisOf(after);
-      this.#timers.push({ key, name, due: new Date(Math.max(due, this.#now + 1)), command, input });
+    const dueOf = ({ at = "", after }: { at?: string; after?: Duration }) =>
+      after === undefined ? Date.parse(at) : this.#now + millisOf(after);
+    // Overdue timers are a millisecond apart, so that they keep the order of their times.
+    const times = [...new Set(Object.values(decision.schedule).map(dueOf))].sort((a, b) => a - b);
+    for (const [name, timer] of Object.entries(decision.schedule)) {
+      const due = new Date(Math.max(dueOf(timer), this.#now + 1 + times.indexOf(dueOf(timer))));
+      this.#timers.push({ key, name, due, command: timer.command, input: timer.input });
     }
 
     for (const open of this.#open.filter((it) => it.key === key)) {

@@ -1,4 +1,4 @@
-import { cut, type History } from "./history.js";
+import { cut, type Heard, type History } from "./history.js";
 import type { StateLists } from "./lists.js";
 import { ENTERED } from "./state.js";
 import {
@@ -24,6 +24,7 @@ export class TrackedRun implements Transaction {
   readonly #did: string[][] = [];
   /** Undefined if this run leaves no line. */
   #history: History | undefined;
+  #heard: Heard[] | undefined;
   /** The last record of a listed state that this run has written or deleted. */
   #writtenState: string | undefined;
 
@@ -39,10 +40,15 @@ export class TrackedRun implements Transaction {
     this.#history = history?.keys(tx.key) ? history : undefined;
   }
 
+  /** Call it before an outcome's handler runs. */
+  hear(outcome: Outcome): void {
+    this.#heard = this.#history?.hear(outcome);
+  }
+
   /** Call it once the handler has returned. */
-  end(handler: string, outcome: Outcome | undefined): void {
+  end(handler: string): void {
     if (this.#writtenState !== undefined) this.lists.update(this.tx, this.#writtenState);
-    this.#history?.add(this.tx, handler, outcome, this.#did);
+    this.#history?.add(this.tx, handler, this.#heard, this.#did);
   }
 
   [ENTERED](flow: string, state: string): void {

@@ -25,6 +25,12 @@ public final class ReservedNames {
   /** The query that says whether a key has a {@code history}, and which {@code lists} there are. */
   public static final String TRACKING = "~tracking";
 
+  /**
+   * The key of which a listing asks that. It is no key of the application's, whose code never sees
+   * it.
+   */
+  public static final String ANY_KEY = "~";
+
   /** In place of a message's application, for a library that does not know its own. */
   public static final String OWN_APPLICATION = "~";
 

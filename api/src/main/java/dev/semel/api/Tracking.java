@@ -86,7 +86,10 @@ public final class Tracking {
     registry.query(
         ReservedNames.TRACKING,
         (key, ignored) ->
-            new Kept(history != null && history.keys().test(key.key()), lists.states()));
+            new Kept(
+                history != null
+                    && (key.key().equals(ReservedNames.ANY_KEY) || history.keys().test(key.key())),
+                lists.states()));
     return new Tracked(registry, history, lists);
   }
 

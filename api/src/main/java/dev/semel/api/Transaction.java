@@ -139,8 +139,9 @@ public interface Transaction extends Records {
   /**
    * Has one of this application's commands run on this key, once, and not before {@code due}. It
    * replaces the key's timer of this name, if there is one. The command's reply goes nowhere. A
-   * time in the past counts as now. A key's timers fire in order of due time, and then of name. The
-   * command begins a new chain, for which {@code ?wait=settled} does not wait.
+   * time in the past counts as now, though one run's timers keep their order. A key's timers fire
+   * in order of due time, and then of name. The command begins a new chain, for which {@code
+   * ?wait=settled} does not wait.
    *
    * @param name from 1 to 256 characters. If a run schedules several timers of one command, put no
    *     random number in their names, since their calls' idempotency keys follow the order of the

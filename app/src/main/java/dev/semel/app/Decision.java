@@ -157,6 +157,23 @@ public final class Decision<R> {
     return timers;
   }
 
+  /**
+   * When each of {@link #timers} is to fire, which is no earlier than this. Those that are overdue
+   * are a millisecond apart, so that they keep the order of their times.
+   */
+  public long[] dueMillis(long earliestMillis) {
+    long[] due = timers.stream().mapToLong(TimerChange::dueMillis).toArray();
+    long[] sorted =
+        timers.stream()
+            .filter(TimerChange::schedules)
+            .mapToLong(TimerChange::dueMillis)
+            .sorted()
+            .distinct()
+            .toArray();
+    Arrays.setAll(due, i -> Math.max(due[i], earliestMillis + Arrays.binarySearch(sorted, due[i])));
+    return due;
+  }
+
   /** The names under which it cancels the effects of earlier runs. */
   public List<String> cancelled() {
     return cancelled;

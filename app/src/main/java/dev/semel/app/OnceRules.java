@@ -4,6 +4,7 @@ import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Unicode;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for the names that {@link Effect#once} takes. */
 public final class OnceRules {
@@ -14,13 +15,22 @@ public final class OnceRules {
 
   private OnceRules() {}
 
+  public static boolean isName(String name) {
+    return whyNoName(name) == null;
+  }
+
   static void checkName(String name) {
-    if (name.isBlank() || name.codePointCount(0, name.length()) > LONGEST_NAME) {
-      throw new MalformedInput(
-          "a once name has 1 to " + LONGEST_NAME + " characters, and is not blank");
-    } else if (!Unicode.isWellFormed(name)) {
-      throw new MalformedInput("a once name has half of a surrogate pair");
+    String why = whyNoName(name);
+    if (why != null) {
+      throw new MalformedInput(why);
     }
+  }
+
+  private static @Nullable String whyNoName(String name) {
+    if (name.isBlank() || name.codePointCount(0, name.length()) > LONGEST_NAME) {
+      return "a once name has 1 to " + LONGEST_NAME + " characters, and is not blank";
+    }
+    return Unicode.isWellFormed(name) ? null : "a once name has half of a surrogate pair";
   }
 
   /** What fails a run that emits a name which is taken. */

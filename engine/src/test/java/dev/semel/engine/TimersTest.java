@@ -113,6 +113,20 @@ class TimersTest {
   }
 
   @Test
+  void overdueTimersOfOneRunFireInTheOrderOfTheirTimes() {
+    byte[] close = running(tx -> note(tx, "close"));
+    byte[] open = running(tx -> note(tx, "open"));
+    app.run(
+        tx -> {
+          tx.schedule("close", tx.now().minusSeconds(30), "run", close);
+          tx.schedule("open", tx.now().minusSeconds(60), "run", open);
+        });
+    group.runSeconds(1);
+
+    assertThat(fired()).isEqualTo("openclose");
+  }
+
+  @Test
   void timersStillFireWhileCommitsAreSlow() {
     schedule("a", 1);
     group.backupsAnswer = false;

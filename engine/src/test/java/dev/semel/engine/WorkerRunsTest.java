@@ -36,6 +36,24 @@ class WorkerRunsTest {
   }
 
   @Test
+  void aBadNameOfADiscardedRunFailsNothing() {
+    group.submit(group.command("add", "1"));
+    group.drain();
+    while (!worker.asked.isEmpty()) {
+      answer(worker.asked.remove());
+    }
+    var reply = group.submit(group.command("refund", "1"));
+    group.drain();
+    while (!worker.asked.isEmpty()) {
+      HeldWorker.Asked next = worker.asked.remove();
+      String name = next.question().records().containsKey("entry1") ? "refund" : "";
+      next.then().accept(new Worker.Ran(List.of("entry1"), List.of(name), List.of(), _ -> 0));
+      group.drain();
+    }
+    assertThat(reply.getNow(null)).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
   void aWorkerThatTookANameToBeFreeIsAskedAgain() {
     List<List<String>> shown = new ArrayList<>();
     for (int command = 0; command < 2; command++) {

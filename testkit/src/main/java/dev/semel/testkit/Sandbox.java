@@ -360,8 +360,10 @@ public final class Sandbox {
     if (before.areNamesUnknown()) {
       store.namesOf(key).forEach(name -> timersNames.add(new Store.Name(key, name)));
     }
-    for (Decision.TimerChange<Store.Name> change : decision.timers()) {
-      Instant due = Instant.ofEpochMilli(Math.max(change.dueMillis(), now().toEpochMilli() + 1));
+    long[] dueMillis = decision.dueMillis(now().toEpochMilli() + 1);
+    for (int i = 0; i < dueMillis.length; i++) {
+      Decision.TimerChange<Store.Name> change = decision.timers().get(i);
+      Instant due = Instant.ofEpochMilli(dueMillis[i]);
       timers.compute(
           change.row(),
           (_, _) -> change.schedules() ? new Timer(key, due, change, timersNames) : null);

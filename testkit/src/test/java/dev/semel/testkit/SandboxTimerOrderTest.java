@@ -30,6 +30,14 @@ class SandboxTimerOrderTest implements Application {
           NAMES.forEach(name -> tx.schedule(name, Duration.ofDays(1), "begin", input));
           return input;
         });
+    registry.command(
+        "catch-up",
+        Integer.class,
+        (tx, input) -> {
+          tx.schedule("close", tx.now().minusSeconds(30), "begin", input);
+          tx.schedule("open", tx.now().minusSeconds(60), "begin", input);
+          return input;
+        });
   }
 
   @Test
@@ -38,5 +46,13 @@ class SandboxTimerOrderTest implements Application {
     semel.command("ann", "begin", 1);
 
     assertThat(semel.timers()).extracting(it -> it.name()).containsExactlyElementsOf(NAMES);
+  }
+
+  @Test
+  void overdueTimersKeepTheOrderOfTheirTimes() {
+    Sandbox semel = new Sandbox(this);
+    semel.command("ann", "catch-up", 1);
+
+    assertThat(semel.timers()).extracting(it -> it.name()).containsExactly("open", "close");
   }
 }

@@ -39,7 +39,7 @@ class TrackingTest implements Application {
   public void register(Registry plain, Settings settings) {
     Registry registry =
         new Tracking()
-            .history(Duration.ofDays(9), key -> !key.equals("busy"))
+            .history(Duration.ofDays(9), TrackingTest::hasHistory)
             .list(ORDER, "held", "paid")
             .list(PARCEL, "sent")
             .on(plain);
@@ -105,6 +105,12 @@ class TrackingTest implements Application {
 
     shop.command("k", "forget", "\"paid\"");
     assertThat(noteOf("k")).startsWith("paid/");
+  }
+
+  @Test
+  void aListingDoesNotAskWhetherItsMadeUpKeyHasAHistory() {
+    assertThat(shop.query("~", ReservedNames.TRACKING).as(Map.class).get("lists"))
+        .isEqualTo(List.of("held", "paid", "sent"));
   }
 
   @Test
@@ -201,5 +207,10 @@ class TrackingTest implements Application {
 
   private String noteOf(String key) {
     return shop.query(key, "note", Map.of()).as(String.class);
+  }
+
+  private static boolean hasHistory(String key) {
+    assertThat(key).as("one of this application's keys").isNotEqualTo("~");
+    return !key.equals("busy");
   }
 }

@@ -134,13 +134,19 @@ record DecisionWriter(
 
   /** The run's keys must have been committed. */
   private void writeTimers(HandlerRun run) {
+    if (run.decision().timers().isEmpty()) {
+      return;
+    }
     FollowOns followOns = run.followOns();
+    // One that is due already queues behind the others, so a chain that catches up starves none.
+    long[] dueMillis = run.decision().dueMillis(timers.reachedMillis() + 1);
     for (int i = 0; i < run.decision().timers().size(); i++) {
       Decision.TimerChange<RowRef> change = run.decision().timers().get(i);
       if (change.schedules()) {
         ActionKeys keys = Objects.requireNonNull(run.keys());
         timers.schedule(
             change,
+            dueMillis[i],
             keys.drawForTimer(i, followOns != null && followOns.mayNamesDiffer()),
             run.keptNames(),
             followOns == null ? 0 : followOns.earliestMillis(),

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.api.Outcome;
 import dev.semel.api.Transaction;
 import dev.semel.app.GivenOutcome;
+import dev.semel.app.OnceRules;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.outbox.Outbox;
@@ -124,7 +125,8 @@ final class WorkerRuns {
         visit.overtaken++;
       }
       visit.names.addAll(ran.read());
-      visit.onceNames.addAll(ran.asked());
+      // It may have made a name out of a record that it took to be absent.
+      ran.asked().stream().filter(OnceRules::isName).forEach(visit.onceNames::add);
       visit.reply = null;
     }
     if (visit.questions == MOST_QUESTIONS) {

@@ -189,6 +189,7 @@ public final class TimerWriter {
   /**
    * Adds a timer to the open entry.
    *
+   * @param dueMillis after {@link #reachedMillis}
    * @param twinRunMillis the earliest wall time at which a lost history can have made the run that
    *     schedules it, or 0 if none can have
    * @param restartRunMillis the same, for a history that was lost when every member restarted
@@ -198,14 +199,13 @@ public final class TimerWriter {
    */
   public void schedule(
       TimerChange<RowRef> change,
+      long dueMillis,
       long root,
       KeptNames kept,
       long twinRunMillis,
       long restartRunMillis,
       boolean forked,
       Fields<StoredTimer.Field> timing) {
-    // One that is due already queues behind the others, so a chain that catches up starves none.
-    long dueMillis = Math.max(change.dueMillis(), reachedMillis + 1);
     Fields<StoredTimer.Field> fields = timing.with(StoredTimer.Field.KEPT, kept.encode());
     if (!outbox.doubts().all().isEmpty()) {
       fields = fields.with(StoredTimer.Field.RESTORES, outbox.doubts().all().size());

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys in a state, oldest first, merged from every group's own list. */
 record ListRoutes(RecordPages pages) {
-  /** An application lists the same states for every key. */
-  private static final String ANY_KEY = "~";
-
   /** What follows the state in an entry's name. */
   private static final Pattern ENTRY = Pattern.compile("(?s)[0-9a-z]{" + STAMP_LENGTH + "}/.+");
 
@@ -68,7 +65,7 @@ record ListRoutes(RecordPages pages) {
     String path = "/v1/lists/" + RouteRequest.encode(app) + "/groups/";
     IntFunction<Page> parts = group -> new Page(group, path + group, entries);
     pages
-        .refusalOf(ANY_KEY, it -> whyNot(app, state, it.path("lists")), request, out)
+        .refusalOf(ReservedNames.ANY_KEY, it -> whyNot(app, state, it.path("lists")), request, out)
         .thenCombine(
             pages.read(groups, parts, all -> merge(all, prefix, limit, latestMillis), request, out),
             (refusal, page) -> refusal == null ? page : refusal)

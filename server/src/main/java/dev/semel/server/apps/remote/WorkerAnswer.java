@@ -29,7 +29,7 @@ record WorkerAnswer(
     @Nullable Refused refusal,
     @Nullable Failed failure) {
   private static final int LONGEST_DETAIL = 4096;
-  private static final Verbatim NULL = new Verbatim("null");
+  static final Verbatim NULL = new Verbatim("null");
 
   record Refused(int status, String detail) {}
 

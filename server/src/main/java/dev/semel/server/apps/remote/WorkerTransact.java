@@ -36,9 +36,12 @@ record WorkerTransact(
     @Nullable List<String> cancel) {
 
   record Timer(
-      @Nullable String after, @Nullable OffsetDateTime at, String command, Verbatim input) {}
+      @Nullable String after,
+      @Nullable OffsetDateTime at,
+      String command,
+      @Nullable Verbatim input) {}
 
-  record Message(String app, String key, String command, Verbatim input) {}
+  record Message(String app, String key, String command, @Nullable Verbatim input) {}
 
   record Emitted(
       @Nullable ChainedCall call,
@@ -66,11 +69,7 @@ record WorkerTransact(
       Effect effect =
           send == null
               ? requireNonNull(call).effect()
-              : Effect.send(
-                  send.app,
-                  send.key,
-                  send.command,
-                  send.input.bytesWithin(HandlerLimits.BODY_BYTES));
+              : Effect.send(send.app, send.key, send.command, bytesOf(send.input));
       return handler == null ? effect : effect.then(handler, requireNonNullElse(context, ""));
     }
   }
@@ -120,12 +119,16 @@ record WorkerTransact(
             (name, timer) ->
                 tx.schedule(
                     name,
-                    new Scheduled(timer.after, timer.at, timer.input).due(tx),
+                    new Scheduled(timer.after, timer.at, WorkerAnswer.NULL).due(tx),
                     timer.command,
-                    timer.input.bytesWithin(HandlerLimits.BODY_BYTES)));
+                    bytesOf(timer.input)));
     orNone(check).forEach(emitted -> tx.check(emitted.effect()));
     orNone(cancel).forEach(tx::cancel);
     emitTo(tx, orNone(effects));
+  }
+
+  private static byte[] bytesOf(@Nullable Verbatim input) {
+    return requireNonNullElse(input, WorkerAnswer.NULL).bytesWithin(HandlerLimits.BODY_BYTES);
   }
 
   private static void emitTo(Transaction tx, List<Emitted> all) {

@@ -58,6 +58,21 @@ class WorkerAnswerTest {
         .isEqualTo(100_002);
   }
 
+  @Test
+  void aMessagesOrATimersInputMayBeNull() {
+    String line =
+        """
+        {"read": [], "transact": {"schedule": {"t": {"after": "1s", "command": "c", "input": null}},
+          "effects": [{"send": {"app": "a", "key": "k", "command": "c", "input": null}}]}}""";
+
+    WorkerAnswer answer = WorkerAnswer.parse(line.getBytes(UTF_8));
+
+    assertThat(answer.failure()).isNull();
+    assertThat((byte[]) answer.transact().effects().getFirst().effect().body())
+        .asString()
+        .isEqualTo("null");
+  }
+
   private static WorkerAnswer calling(String field) {
     String line =
         "{'read': [], 'asked': ['refund'], 'transact': {'effects': [{'call': {'destination': 'bank', "
