@@ -39,6 +39,7 @@
 | [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
 | [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
 | [A history held a deletion back on a full disk](applications/history-refuses-deletions-on-a-full-disk.md) | fixed |
+| [A history's choice of keys broke every listing](applications/historys-choice-of-keys-breaks-every-list.md) | fixed |
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
 | [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
@@ -96,6 +97,7 @@
 | [A webhook's deleted secret stayed accepted](applications/deleted-webhook-secret-stays-accepted.md) | fixed |
 | [A whole write after a scan got 413](applications/whole-write-after-a-scan-gets-413.md) | fixed |
 | [A worker's emoji counted threefold, and its oversized answer passed for an outage](applications/workers-sizes-are-misjudged.md) | fixed |
+| [A worker's history showed an answer that was never given](applications/history-shows-an-answer-that-was-never-given.md) | fixed |
 | [A worker's query of a busy key got 413](applications/worker-query-of-a-busy-key-gets-413.md) | fixed |
 | [A worker's restart reordered a key's timers](applications/worker-restart-reorders-timers.md) | fixed |
 | [A workflow paid or undid another item](applications/workflow-pays-or-undoes-another-item.md) | fixed |
@@ -130,6 +132,7 @@
 | [One slow message starved a worker with one thread](applications/one-slow-message-starves-a-typescript-worker.md) | fixed |
 | [Other keys' outage held a sound key's timers](applications/other-keys-outage-holds-a-sound-keys-timers.md) | fixed |
 | [Outcome handlers that purged blocked each other](applications/purging-outcomes-block-each-other.md) | fixed |
+| [Overdue timers fired in the order of their names](applications/overdue-timers-fire-in-order-of-name.md) | fixed |
 | [Paging through many names never ended](applications/paging-through-names-never-ends.md) | fixed |
 | [Purging the senders of stuck messages filled the disk](applications/purge-of-stuck-messages-fills-the-disk-and-halts.md) | fixed |
 | [Slow commands to new keys starve a worker](applications/slow-commands-of-new-keys-starve-a-worker.md) | fixed |
@@ -148,6 +151,7 @@
 | [The timer of an upgraded chain lost its record](applications/upgraded-chains-timer-loses-its-record.md) | fixed |
 | [The tutorial called a refused refund refunded](applications/tutorial-calls-a-refused-refund-refunded.md) | fixed |
 | [The tutorial forgot a delivery after a cancel](applications/tutorial-forgets-a-delivery-after-a-cancel.md) | fixed |
+| [Three things failed on a node that a worker's manual or kit allowed](applications/workers-differ-from-their-kit.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
 | [Twenty slow messages starved a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | fixed |
 | [Two events shared one ID](applications/two-events-share-one-id.md) | fixed |
@@ -248,7 +252,6 @@
 
 | Page | Status |
 |---|---|
-| [A message to the outbox can choose a provider's key](effects/message-to-the-outbox-may-choose-a-key.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
@@ -307,6 +310,7 @@
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A long list or a PDF was read again and again](effects/stripe-long-list-is-read-again-and-again.md) | fixed |
 | [A marked replay under a key from before an upgrade read as a success](effects/marked-replay-of-an-old-key-reads-as-done.md) | fixed |
+| [A message to the outbox could choose a provider's key](effects/message-to-the-outbox-may-choose-a-key.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
 | [A new group forgot its claims early, and a waiting call acted again](effects/new-group-forgets-its-claims.md) | fixed |
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
