@@ -104,7 +104,7 @@ class RouteFloodTest extends ProcessTest {
     boolean hasCursor = operation.path("parameters").findValuesAsText("name").contains("after");
     String query = hasCursor ? "?after=" + CURSOR : "";
     List<CompletableFuture<Integer>> statuses = new ArrayList<>();
-    for (int i = 0; i < BURST; i++) {
+    for (int i = 0; i < (hasCursor ? 5 * BURST : BURST); i++) {
       String target =
           path.replace("{group}", Integer.toString(i % 64))
               .replace("{app}", "outbox")

@@ -22,6 +22,7 @@ import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.RecentEffects;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
 import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.report.MessageReport;
 import dev.semel.primary.request.GroupReply;
@@ -231,6 +232,33 @@ class OrphansTest {
       group.ask(new ChangeMessage(MessageId.parse(kept.id()), Verb.DISCARD_REFUSAL, null));
     }
     assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void thePurgingRunsOwnCallsOutlastAnOutageAndTheirRefusalsAreKeptBlank(int outageSeconds) {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    isMended = true;
+    pay.instead = _ -> FakeServices.REFUSED;
+    Result.OfSend refusal =
+        FakeServices.response(402, "{\"error\":\"" + MARKER + "\"}", "idempotent-replayed", "true");
+    Effect message = lone.message("bob", this::refuseOnceMended);
+    lone.run(
+        "ann",
+        tx -> {
+          tx.emit(Effect.call("pay", "/" + MARKER, MARKER));
+          tx.emit(message);
+          tx.purge();
+        });
+    lone.runSeconds(outageSeconds);
+    pay.instead = _ -> refusal;
+    lone.runSeconds(90);
+
+    assertThat(group.report("pay").refused()).isOne();
+    assertThat(refusals()).singleElement().asString().doesNotContain(MARKER);
+    assertThat(group.ask(new GroupRequest.ListEffects(null, false, null, 9)))
+        .asString()
+        .doesNotContain(MARKER);
   }
 
   @Test

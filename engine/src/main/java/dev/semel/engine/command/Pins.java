@@ -13,6 +13,7 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowListings;
 import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -129,6 +130,15 @@ final class Pins {
         log.sealIfFull();
       }
     }
+  }
+
+  /** The size of the records that {@link #write} would move. */
+  long movedBytes() {
+    long bytes = 0;
+    for (RowRef record : pins.keySet()) {
+      bytes += addsAny() && Row.expiresBy(record.bucket(), bucket - 1) ? record.valueBytes() : 0;
+    }
+    return bytes;
   }
 
   boolean outlast(long otherBucket) {

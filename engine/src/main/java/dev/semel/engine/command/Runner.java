@@ -225,6 +225,8 @@ final class Runner {
         && pins.outlast(restarts.wholeKeyBucket())
         && run.followsUnknownNames()) {
       return new Parked(pins.coverWholeKey(run.appKey(), clock, restarts::onWholeKeyPinned));
+    } else if (end == null && !RecordCopies.fit(run, pins, log, clock)) {
+      return new NotReady(DecisionAdmission.SHORT_OF_ROOM);
     }
     return end;
   }

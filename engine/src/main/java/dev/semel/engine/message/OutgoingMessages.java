@@ -131,7 +131,7 @@ public final class OutgoingMessages {
       replace(row, null);
     } else {
       MessageRow refused = row.with(new EffectProgress.Answered(message.answer()), "");
-      replace(row, isOrphan ? refused.blanked() : refused);
+      replace(row, isOrphan || row.effect().isOfPurgingChain() ? refused.blanked() : refused);
     }
   }
 

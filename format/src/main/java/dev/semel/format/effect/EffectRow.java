@@ -159,6 +159,12 @@ public record EffectRow(
     return fields.number(EffectField.ORPHAN) != 0;
   }
 
+  /** Whether the chain that purged its key has emitted it since, so that it is not cancelled. */
+  public boolean isOfPurgingChain() {
+    long purgeId = fields.number(EffectField.AFTER_PURGE);
+    return purgeId != 0 && commandId <= purgeId;
+  }
+
   /** The row of a call whose key has been purged. */
   public EffectRow orphaned() {
     EffectRow marked = withFields(fields.with(EffectField.ORPHAN, 1));
@@ -169,15 +175,17 @@ public record EffectRow(
 
   /**
    * The row that is kept of a refused effect with no handler. With {@code keepsBodies} it holds
-   * what can be shown of both. An orphan's holds neither, nor its path and headers.
+   * what can be shown of both. That of an orphan or of a purging chain holds neither, nor its path
+   * and headers.
    */
   public EffectRow refused(ServiceAnswer answer, boolean keepsBodies) {
+    boolean isBlank = isOrphan() || isOfPurgingChain();
     // One more byte shows that the rest was cut.
-    int mostBytes = keepsBodies && !isOrphan() ? SHOWN_BYTES + 1 : 0;
+    int mostBytes = keepsBodies && !isBlank ? SHOWN_BYTES + 1 : 0;
     byte[] body = Arrays.copyOf(intent.body(), Math.min(intent.body().length, mostBytes));
     byte[] reply = Arrays.copyOf(answer.body(), Math.min(answer.body().length, mostBytes));
     Intent call =
-        isOrphan()
+        isBlank
             ? new Intent("", "", "/", body, intent.idempotencyKey())
             : new Intent(
                 "", "", intent.path(), body, intent.idempotencyKey(), null, intent.shape());

@@ -281,6 +281,15 @@ public final class DecisionLog {
     return hasRoom() && fits(ports.diskRoom().forCommands());
   }
 
+  /**
+   * Whether so many bytes of records may be written again at once. Each byte goes into the log and
+   * the store, and a compaction or another group's copies may take as much again.
+   */
+  public boolean hasRoomToCopy(long bytes, boolean isOutcome) {
+    DiskRoom room = ports.diskRoom();
+    return fits((isOutcome ? room.forOutcomes() : room.forCommands()) - 4 * bytes);
+  }
+
   private boolean fits(long roomBytes) {
     return DiskRoom.allows(roomBytes, ports.loggedBytes() + uncommittedBytes());
   }
