@@ -334,6 +334,7 @@
 | [A product's ID passed for another operation](effects/stripe-product-named-tokens-is-refused-though-changed.md) | fixed |
 | [A provider that closed idle connections soon got no calls from a distant group](effects/new-connection-waits-two-round-trips.md) | fixed |
 | [A provider's true answer was taken for a page](effects/true-answer-is-taken-for-a-page.md) | fixed |
+| [A purging run's refused call kept the customer](effects/purging-runs-refusal-keeps-its-bodies.md) | fixed |
 | [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
 | [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |
 | [A receiver that is slow and then hangs delays a new view](effects/slow-receiver-delays-a-new-view.md) | fixed |
@@ -872,6 +873,7 @@
 | [A snapshot carried a purged value without its erasure](storage/snapshot-drops-an-erasure.md) | fixed |
 | [A snapshot left no room to compact](storage/snapshot-leaves-no-room-to-compact.md) | fixed |
 | [A stuck effect keeps all the records of its key](storage/stuck-effect-keeps-a-busy-key.md) | fixed |
+| [A timer's copies of records filled the disk](storage/timer-copies-records-past-the-reserve.md) | fixed |
 | [An idle key's hold stops its group's expiry on a full disk](storage/idle-held-key-stops-expiry-on-a-full-disk.md) | fixed |
 | [An order that the last release took in an outage may read as placed again](storage/old-order-in-a-wide-bucket.md) | fixed |
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
