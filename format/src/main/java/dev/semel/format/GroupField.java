@@ -2,6 +2,7 @@ package dev.semel.format;
 
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.entry.KeyBasis;
 import dev.semel.format.entry.RestoreDoubts;
 
 /** The optional fields of the {@link GroupMetadata}, which every checkpoint rewrites. */
@@ -44,6 +45,8 @@ public enum GroupField implements Fields.Field {
   TWINS_END(15),
   /** The length in seconds of the periods that commands' roots are drawn from, if it is known. */
   ROOT_PERIOD(64),
+  /** The {@link KeyBasis} of the {@link #RESTORE_DOUBTS}. */
+  KEY_BASIS(65),
   /** 1 in a drill, whose log may have had no destination to carry the hold. */
   DRILL(22),
   /** The op of a {@link #FULL_RESTART}, and a wall time by which its lost history had stopped. */

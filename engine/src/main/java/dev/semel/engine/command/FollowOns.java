@@ -1,6 +1,8 @@
 package dev.semel.engine.command;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.format.Fields;
+import dev.semel.format.GroupField;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -9,6 +11,7 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.format.effect.UsedKeys;
+import dev.semel.format.entry.KeyBasis;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Decides how the effects of a run begin, when a history that a restore left behind may have made
  * that run too.
  *
+ * @param group its fields as this run sees them, with the deployment and the {@link KeyBasis}
  * @param parent the effect whose outcome is being handled, or null if the run begins its chain
  * @param ledger its command's row of {@link LedgerCall}s, if it has a parent
  * @param usedKeys its chain's row of {@link UsedKeys}, unless a client's command begins the chain
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FollowOns(
     RestoreDoubts doubts,
+    Fields<GroupField> group,
     GroupClock clock,
     PendingState pending,
     @Nullable EffectRow parent,
@@ -47,6 +52,9 @@ record FollowOns(
   private static final EffectProgress HELD_FOR_ITS_KEY =
       new EffectProgress.Unknown(
           "a history that a restore left behind may have sent it under another key, since backup.stable-names is not set");
+  private static final EffectProgress HELD_FOR_ITS_CODE =
+      new EffectProgress.Unknown(
+          "a history that a restore left behind may have sent it under another key, since it may have run another deployment");
 
   private static final EffectProgress KEY_TAKEN =
       new EffectProgress.Unknown(
@@ -58,7 +66,11 @@ record FollowOns(
   }
 
   boolean mayNamesDiffer() {
-    return !stableNames && earliestMillis() != 0;
+    return earliestMillis() != 0 && !(stableNames && runsTwinsCode());
+  }
+
+  private boolean runsTwinsCode() {
+    return KeyBasis.of(group).isSharedBy(group, earliestMillis());
   }
 
   /** The earliest wall time at which a lost history can have made this run, or 0 if none has. */
@@ -91,11 +103,18 @@ record FollowOns(
       return plain.with(HELD);
     } else if (!stableNames) {
       return plain.with(HELD_FOR_ITS_KEY);
+    } else if (!runsTwinsCode()) {
+      return plain.with(HELD_FOR_ITS_CODE);
+    }
+    Long lifetimeMillis = KeyBasis.of(group).lifetimesMillis().get(destination);
+    if (lifetimeMillis == null || lifetimeMillis == 0) {
+      return plain.with(HELD);
     }
     // Its key is the same in every history, so this call is a retry of any other.
+    String origin = doubts.origin(plain, destination);
     return plain.with(
-        new EffectProgress.Marked(
-            doubts.sinceMillis(plain), clock.millis(), doubts.origin(plain, destination)));
+        new EffectProgress.Marked(doubts.sinceMillis(plain), clock.millis(), origin)
+            .withKey(origin, lifetimeMillis));
   }
 
   /** The fate of a call that the ledger withdrew, for a reason that may have been dropped. */

@@ -45,6 +45,7 @@ record Twins(
     return outbox.doubts().covers(effect)
         ? new FollowOns(
             outbox.doubts(),
+            log.groupFields(),
             clock,
             pending,
             effect,
@@ -68,6 +69,7 @@ record Twins(
   private FollowOns ofFirstRun(long wallMillis, @Nullable RowRef usedKeys) {
     return new FollowOns(
         outbox.doubts(),
+        log.groupFields(),
         clock,
         pending,
         null,
@@ -93,6 +95,7 @@ record Twins(
     }
     return new FollowOns(
         doubts,
+        log.groupFields(),
         clock,
         pending,
         null,

@@ -89,6 +89,13 @@ final class HistoryStart {
     boolean complete = cut.complete() && proved == null;
     boolean exact = cut.exact() && complete;
     Map<String, String> addresses = ledger.destinations().addresses();
+    LedgerKeys keys = ledger.destinations().keys();
+    if (proved != null) {
+      keys.add(proved);
+    }
+    if (cut.parting() != null) {
+      keys.add(cut.parting().start());
+    }
     int count = restored.destinations().size();
     boolean wentBack = hasGoneBack(ledger);
     List<DestinationRecord> live = new ArrayList<>();
@@ -108,7 +115,8 @@ final class HistoryStart {
         }
         record = settle(number, record, ledger);
         record =
-            record.withAddress(addresses.getOrDefault(record.name(), record.calls().address()));
+            keys.withShortestLifetime(record)
+                .withAddress(addresses.getOrDefault(record.name(), record.calls().address()));
       }
       if (proved != null) {
         boolean known = number <= proved.destinations().size();
@@ -145,7 +153,7 @@ final class HistoryStart {
       entry().destination(count++, successorOf(old, ledger));
     }
     if (!exact) {
-      writeDoubt(proved == null ? restored : proved, addresses);
+      writeDoubt(proved == null ? restored : proved, addresses, keys);
     }
     if (cut.drill()) {
       entry().groupField(GroupField.DRILL, new byte[] {1});
@@ -189,18 +197,17 @@ final class HistoryStart {
     return record.withReceiver(new ReceiverRecord("", issued, 0, 0));
   }
 
-  private void writeDoubt(GroupMetadata shared, Map<String, String> addresses) {
+  private void writeDoubt(GroupMetadata shared, Map<String, String> addresses, LedgerKeys keys) {
     long sinceMillis = shared.time().wallMillis();
     long overlapMillis = 0;
     if (cut.parting() != null) {
       sinceMillis = Math.min(sinceMillis, cut.parting().wallMillis());
       overlapMillis = Math.max(0, restored.time().wallMillis() - sinceMillis);
-      GroupMetadata parted = cut.parting().start();
-      long period = restored.fields().number(GroupField.ROOT_PERIOD);
-      if (parted == null || parted.fields().number(GroupField.ROOT_PERIOD) != period) {
-        entry().groupField(GroupField.ROOT_PERIOD, new byte[0]);
-      }
     }
+    if (keys.hasPeriodVaried()) {
+      entry().groupField(GroupField.ROOT_PERIOD, new byte[0]);
+    }
+    entry().groupField(GroupField.KEY_BASIS, keys.basis().after(restored).encode());
     RestoreDoubts.Doubt doubt =
         new RestoreDoubts.Doubt(restored.lastCommandId(), sinceMillis, addresses, overlapMillis);
     entry().groupField(GroupField.RESTORE_DOUBTS, RestoreDoubts.of(restored).encodeWith(doubt));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What a restore has read about a group's destinations, in the restored history and later ones. */
 final class LedgerDestinations {
   private final Map<String, Set<String>> addresses = new HashMap<>();
+  private final LedgerKeys keys = new LedgerKeys();
 
   /** The destinations of each history, as of its last entry that was read. */
   private final Map<Long, List<AppliedDestination>> lastDestinations = new LinkedHashMap<>();
@@ -34,6 +35,7 @@ final class LedgerDestinations {
       idle.add(history);
     }
     lastDestinations.put(history, metadata.destinations());
+    keys.add(metadata);
     for (AppliedDestination destination : metadata.destinations()) {
       DestinationRecord record = destination.record();
       if (!record.isRetired() && !record.calls().address().isEmpty()) {
@@ -42,6 +44,10 @@ final class LedgerDestinations {
             .add(record.calls().address());
       }
     }
+  }
+
+  LedgerKeys keys() {
+    return keys;
   }
 
   List<AppliedDestination> of(long history) {
