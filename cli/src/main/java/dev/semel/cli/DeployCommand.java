@@ -9,9 +9,11 @@ import dev.semel.format.JarSettings;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.deploy.Deployer;
+import dev.semel.server.deploy.JarFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,8 +40,8 @@ final class DeployCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "JAR",
       description =
-          "All the jars that are to run. Unless told, the present ones with --settings,"
-              + " and otherwise the cluster file's `applications`.")
+          "All the jars that are to run. Unless told, the cluster file's `applications`, or the"
+              + " present ones if it has none or --settings is given.")
   private @Nullable List<Path> jars;
 
   @Option(
@@ -119,13 +121,24 @@ final class DeployCommand implements Callable<Integer> {
   }
 
   /** It is empty for the present jars. */
-  private List<Path> files(ClusterFile file, Deployment current) {
+  private List<Path> files(ClusterFile file, Deployment current) throws IOException {
     if (jars != null) {
       return jars;
-    } else if (settingsFile != null && current.number() > 0) {
+    } else if (current.number() > 0 && (settingsFile != null || file.applications().isEmpty())) {
       return List.of();
     } else if (file.applications().isEmpty()) {
       throw new IllegalArgumentException("give either the jars to deploy, or --rollback");
+    }
+    List<Deployment.Jar> listed = new ArrayList<>();
+    for (Path each : file.applications()) {
+      listed.add(JarFiles.describe(each));
+    }
+    if (!Deployment.same(listed, current.jars())
+        && (Deployment.same(listed, current.first())
+            || Deployment.same(listed, current.previous()))) {
+      throw new IllegalArgumentException(
+          "the cluster file's applications are %s, which were replaced by %s. Name the jars that are to run, or delete `applications` to keep the present ones"
+              .formatted(listed, current.jars()));
     }
     return file.applications();
   }
@@ -136,6 +149,11 @@ final class DeployCommand implements Callable<Integer> {
           "no node gave logged settings: either none are logged yet, and the nodes run with their cluster files', or your token may not deploy");
     }
     var tables = Map.of("settings", logged.applications());
-    output.result(tables, new TomlMapper().writeValueAsString(tables).strip());
+    // An empty table would be written inline, and TOML lets no later line add to such a one.
+    output.result(
+        tables,
+        logged.applications().isEmpty()
+            ? "# No settings are deployed."
+            : new TomlMapper().writeValueAsString(tables).strip());
   }
 }

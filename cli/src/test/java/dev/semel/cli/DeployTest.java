@@ -248,6 +248,24 @@ class DeployTest {
   }
 
   @Test
+  void namingNoJarNeverBringsAReplacedOneBackAndAFirstSettingCanBeAppended() throws Exception {
+    deploy(jar("set")).succeeded();
+
+    assertThat(Run.on(cluster, "deploy").err()).contains("were replaced by [set.jar");
+    Path bare = cluster.config().resolveSibling("bare.toml");
+    Files.writeString(
+        bare, Files.readString(cluster.config()).replace("applications = ['app.jar']", ""));
+    Run.of("deploy", "--config=" + bare).succeeded();
+    assertEveryGroupRuns("default");
+
+    Path shown = folder.resolve("shown.toml");
+    Files.writeString(
+        shown, deploy("--show-settings").succeeded().out() + "settings.versioned.greeting = 'hi'");
+    deploy("--settings=" + shown).succeeded();
+    assertEveryGroupRuns("hi");
+  }
+
+  @Test
   void aRestoreBringsTheDeployedJarAndItsSettingsBack() throws Exception {
     with(jar("set"), "greeting = 'hi'").succeeded();
     with(jar("renamed"), "welcome = 'hello'").succeeded();
