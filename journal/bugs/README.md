@@ -120,6 +120,7 @@
 | [An upgrade takes a misspelt setting for a leftover](applications/upgrade-takes-a-misspelt-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Beside a paused node, ignored events shut out those with a route](applications/hanging-peer-starves-routed-events.md) | fixed |
+| [Deploying again for a secret brought the founding jar back](applications/bare-deploy-reverts-the-jar.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Each undo of a stage read the first item's answer](applications/each-undo-reads-the-first-answer.md) | fixed |
@@ -145,6 +146,7 @@
 | [The libraries' records used up a chain's kept names](applications/libraries-use-up-kept-names.md) | fixed |
 | [The manual's ID for Adyen dropped failed captures](applications/manuals-adyen-id-drops-failed-captures.md) | fixed |
 | [The manual's route for Stripe took no dispute](applications/manuals-stripe-route-takes-no-dispute.md) | fixed |
+| [The manual's way to add a setting failed for the first one](applications/first-setting-cannot-be-appended.md) | fixed |
 | [The marketplace took negative prices](applications/marketplace-takes-negative-prices.md) | fixed |
 | [The outbox took a chain that it could not follow](applications/outbox-takes-a-chain-it-cannot-follow.md) | fixed |
 | [The outbox took a message that it could not send](applications/outbox-takes-a-message-it-cannot-send.md) | fixed |
@@ -720,6 +722,7 @@
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
 | [A restore to an earlier time trusted a hybrid clock that ran ahead](restore/cut-trusts-a-fast-hybrid-clock.md) | fixed |
 | [A restore to before a purge lost the calls that the purge had withdrawn](restore/restore-before-a-purge-loses-calls.md) | fixed |
+| [A restore trusted a key that other code had drawn, or that no provider kept](restore/key-trusted-on-another-basis.md) | fixed |
 | [A restored call was repeated while the old cluster's call still ran](restore/restored-call-is-repeated-while-its-twin-runs.md) | fixed |
 | [A restored cluster missed a receiver's loss, or called it while halted](restore/retired-number-is-judged-alone.md) | fixed |
 | [A restored cluster sent new effects past an alarm](restore/restore-sends-past-an-alarm.md) | fixed |

@@ -217,6 +217,7 @@
 | [Returning to a history that withdrew a call](restore/returning-to-a-withdrawal.md) | in force |
 | [The archive's gate as named phases and pure rules](restore/named-phases.md) | in force |
 | [The archive, and why effects wait for it](restore/archive.md) | in force |
+| [The basis of a key](restore/the-basis-of-a-key.md) | in force |
 | [What a cut keeps of a destination](restore/what-a-cut-keeps.md) | in force |
 | [A call leaves only when this log is in the storage that the log names](restore/the-named-storage.md) | partly replaced |
 | [A restore sends a call only if it can prove that safe](restore/proving-a-call-safe.md) | partly replaced |
