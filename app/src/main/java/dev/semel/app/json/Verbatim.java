@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
  * as 0.10 into the nearest double.
  */
 public record Verbatim(@JsonValue @JsonRawValue String json) {
+  public static final Verbatim NULL = new Verbatim("null");
+
   private static final JsonFactory GENERATORS = new JsonFactory();
 
   /** An escaped backslash, which must be passed over, or an escaped surrogate pair. */

@@ -29,7 +29,6 @@ record WorkerAnswer(
     @Nullable Refused refusal,
     @Nullable Failed failure) {
   private static final int LONGEST_DETAIL = 4096;
-  static final Verbatim NULL = new Verbatim("null");
 
   record Refused(int status, String detail) {}
 
@@ -109,6 +108,6 @@ record WorkerAnswer(
         default -> new IllegalStateException("a refusal's status must be 400, 404 or 409");
       };
     }
-    return requireNonNullElse(reply, NULL).shortestBytes();
+    return requireNonNullElse(reply, Verbatim.NULL).shortestBytes();
   }
 }

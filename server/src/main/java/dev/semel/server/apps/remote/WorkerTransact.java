@@ -119,7 +119,7 @@ record WorkerTransact(
             (name, timer) ->
                 tx.schedule(
                     name,
-                    new Scheduled(timer.after, timer.at, WorkerAnswer.NULL).due(tx),
+                    new Scheduled(timer.after, timer.at, Verbatim.NULL).due(tx),
                     timer.command,
                     bytesOf(timer.input)));
     orNone(check).forEach(emitted -> tx.check(emitted.effect()));
@@ -128,7 +128,7 @@ record WorkerTransact(
   }
 
   private static byte[] bytesOf(@Nullable Verbatim input) {
-    return requireNonNullElse(input, WorkerAnswer.NULL).bytesWithin(HandlerLimits.BODY_BYTES);
+    return requireNonNullElse(input, Verbatim.NULL).bytesWithin(HandlerLimits.BODY_BYTES);
   }
 
   private static void emitTo(Transaction tx, List<Emitted> all) {
