@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { immediate } from "./immediate.js";
-import { writeJson, writeRecord } from "./json.js";
+import { parseJson, writeJson, writeRecord } from "./json.js";
 
 /** What one stage's items may take, of the 1 MiB that a run may decide. */
 const BYTES_OF_ITEMS = 64 << 10;
@@ -29,7 +29,8 @@ export class StageItems<I, T> {
     if (this.isStep) return [];
     const byDigest = new Map<string, T>();
     return items.map((value) => {
-      if (fitsRecord(value, BYTES_OF_ITEMS / items.length)) return { value };
+      const copy = copyOf(value, BYTES_OF_ITEMS / items.length);
+      if (copy !== undefined) return copy;
       const digest = digestOf(value);
       if (byDigest.has(digest) && !isDeepStrictEqual(byDigest.get(digest), value)) {
         throw new TypeError(`two items of the stage ${this.stage} look alike and are not equal; use plain data`);
@@ -47,11 +48,17 @@ export class StageItems<I, T> {
     }
     const present = this.of(input);
     const item = stored?.[place];
-    if (item !== undefined && "value" in item) {
-      if (present.length === 0 || present.some((it) => hasShapeOf(item.value, it))) return item.value as T;
-    } else {
-      const index = item === undefined ? place : present.findIndex((it) => digestOf(it) === item.digest);
-      if (index >= 0 && index < present.length) return present[index] as T;
+    if (item === undefined && place < present.length) return present[place] as T;
+    // One run may look for all items, so the search begins where this one was.
+    const inTurn = [...present.slice(place), ...present.slice(0, place)];
+    const index = inTurn.findIndex((it) => item !== undefined && isStoredAs(it, item));
+    if (index >= 0) return inTurn[index] as T;
+    if (stored !== undefined && item !== undefined && "value" in item) {
+      // Code that has only left items out takes those that it took before.
+      const fits =
+        present.some((it) => hasShapeOf(item.value, it)) ||
+        present.every((it) => stored.some((other) => isStoredAs(it, other)));
+      if (fits) return item.value as T;
     }
     throw new Error(`the stage ${this.stage} no longer gives an item with which it began; deploy code that does`);
   }
@@ -65,9 +72,18 @@ export class StageItems<I, T> {
   }
 }
 
-/** @internal It ignores the order of fields, sets and maps. Digests are stored, so a value's must never change. */
-export function digestOf(value: unknown): string {
-  return createHash("sha256").update(describe(value)).digest("base64url").slice(0, 16);
+function isStoredAs(value: unknown, item: StoredItem): boolean {
+  return "value" in item ? isDeepStrictEqual(copyOf(value, BYTES_OF_ITEMS), item) : digestOf(value) === item.digest;
+}
+
+/** @internal */
+export function digestOfText(text: string): string {
+  return createHash("sha256").update(text).digest("base64url").slice(0, 16);
+}
+
+/** It ignores the order of fields, sets and maps. Digests are stored, so a value's must never change. */
+function digestOf(value: unknown): string {
+  return digestOfText(describe(value));
 }
 
 function describe(value: unknown): string {
@@ -75,17 +91,22 @@ function describe(value: unknown): string {
   if (Array.isArray(value)) return `[${value.map(describe).join()}]`;
   if ("toJSON" in value && typeof value.toJSON === "function") return describe(value.toJSON());
   const parts: unknown[] = value instanceof Map || value instanceof Set ? [...value] : Object.entries(value);
-  if (parts.length === 0 && !(value instanceof Map || value instanceof Set || fitsRecord(value, BYTES_OF_ITEMS))) {
+  if (parts.length === 0 && !(value instanceof Map || value instanceof Set || copyOf(value, BYTES_OF_ITEMS))) {
     throw new TypeError(`a ${value.constructor.name} shows no fields, so it cannot be in a stage's item`);
   }
   return `{${parts.map(describe).sort().join()}}`;
 }
 
-function fitsRecord(value: unknown, mostBytes: number): boolean {
+/** The value as a record gives it back, unless it is long or would change, as a small `bigint` does. */
+function copyOf(value: unknown, mostBytes: number): { value: unknown } | undefined {
+  const withTypes = (it: unknown) => JSON.stringify(it, (_, part) => (typeof part === "bigint" ? "bigint" : part));
   try {
-    return value !== undefined && Buffer.byteLength(writeRecord(value)) <= mostBytes;
+    const text = writeRecord(value);
+    if (Buffer.byteLength(text) > mostBytes) return undefined;
+    const copy = parseJson(text);
+    return withTypes(copy) === withTypes(value) ? { value: copy } : undefined;
   } catch {
-    return false;
+    return undefined;
   }
 }
 

@@ -1,9 +1,10 @@
 import type { Application } from "./application.js";
 import { Refusal } from "./errors.js";
 import { immediate } from "./immediate.js";
+import { writeJson } from "./json.js";
 import type { Saga } from "./saga.js";
 import { earlyValue, isAwaited, type Signal } from "./signal.js";
-import { digestOf, StageItems, type StoredItem } from "./stage-items.js";
+import { digestOfText, StageItems, type StoredItem } from "./stage-items.js";
 import { StageResults } from "./stage-results.js";
 import type { State } from "./state.js";
 import type { Duration, JoinedOutcome, Outcome, Records, Transaction } from "./transaction.js";
@@ -121,7 +122,7 @@ export class Workflow<I extends NonNullable<unknown>> {
       for (const state of this.#stages.keys()) this.#results.forget(tx, state);
     }
     this.#results.putValue(tx, initial, input);
-    this.#goOn(tx, before(digestOf(this.#inputOf(tx)), this.#declared()));
+    this.#goOn(tx, before(this.#digestOfInput(tx), this.#declared()));
     return this.flow.of(tx);
   }
 
@@ -291,7 +292,7 @@ export class Workflow<I extends NonNullable<unknown>> {
     tx.put(this.#progressName, { ...progress, isFinal: this.#isBeyondUndoing(tx, progress) });
     for (const { state, signal } of this.#stages.values()) {
       const early = signal && earlyValue(tx, this.#labelOf(state));
-      if (early !== undefined) this.#results.putValue(tx, state, early);
+      if (early !== undefined && !this.#results.has(tx, state)) this.#results.putValue(tx, state, early);
       signal?.cancel(tx);
     }
     if (this.#enter(tx, "cancelling")) this.#saga.undo(tx);
@@ -316,13 +317,13 @@ export class Workflow<I extends NonNullable<unknown>> {
   /** The progress of a key that is known to be in a stage, or to have failed in it. */
   #progressIn(tx: Transaction, state: string): Progress {
     const isFinalStage = this.#stageOf(state).failed !== undefined;
-    const progress = this.#stored(tx) ?? before(digestOf(this.#inputOf(tx)), this.#declared());
+    const progress = this.#stored(tx) ?? before(this.#digestOfInput(tx), this.#declared());
     return progress.stage === state ? progress : caughtUp(progress, state, isFinalStage, this.#declared());
   }
 
   #stored(records: Records): Progress | undefined {
     const progress = records.get<Progress>(this.#progressName);
-    return progress?.input === digestOf(this.#inputOf(records)) ? progress : undefined;
+    return progress !== undefined && progress.input === this.#digestOfInput(records) ? progress : undefined;
   }
 
   /** The failure that has led to this state. */
@@ -361,6 +362,10 @@ export class Workflow<I extends NonNullable<unknown>> {
 
   #inputOf(records: Records): I {
     return this.#results.get(records, this.flow.initial) as I;
+  }
+
+  #digestOfInput(records: Records): string {
+    return digestOfText(writeJson(this.#inputOf(records)));
   }
 
   #conflict(state: string): Refusal {

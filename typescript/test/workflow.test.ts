@@ -136,6 +136,41 @@ test("a stored item is not given to code that expects other fields", () => {
   assert.throws(() => retried([{ to: "ann", cents: 1 }], [{ to: "ann", amount: 1 }]), /no longer gives an item/);
 });
 
+test("an item that is still listed is given itself, and no copy changes a bigint", () => {
+  const [hotel, flight] = [{ kind: "hotel" }, { kind: "flight", note: undefined }];
+  assert.equal(retried([hotel, flight], [flight, hotel]), hotel);
+  assert.equal(retried([flight, hotel], [hotel, flight]), flight);
+  assert.deepEqual(retried([{ cents: 1n }], [{ cents: 1n }]), { cents: 1n });
+  assert.throws(() => retried([{ cents: 1n }], []), /no longer gives an item/);
+});
+
+test("an item may be filtered out though the others have more fields", () => {
+  const [ann, bob] = [{ to: "ann" }, { to: "bob", memo: "eggs" }];
+  assert.deepEqual(retried([ann, bob], [bob]), ann);
+});
+
+test("undoing keeps the value that ended a wait", () => {
+  const app = new Application("shop");
+  const order = app.workflow<true>(new State("order", "new"), { done: "paid", stuck: "stuck" });
+  const bid = order.await<string>("bidding", "1d");
+  order.step(
+    "charging",
+    () => ({ destination: "bank", path: "/charge" }),
+    (tx) => ({ destination: "bank", path: `/refund/${order.resultOf(tx, "bidding")}` }),
+  );
+  app.command("place", { input: String }, (tx) => order.start(tx, true));
+  app.command("bid", { input: String }, (tx, who) => bid.give(tx, who));
+  app.command("cancel", { input: String }, (tx) => order.cancel(tx));
+  const shop = new Sandbox(app, ["bank"]);
+  shop.command("k", "place");
+  for (const who of ["ann", "bob"]) shop.command("k", "bid", who);
+  shop.command("k", "cancel");
+  shop.call("bank", "/charge").succeed();
+  shop.call("bank", "/refund/ann").succeed();
+
+  assert.deepEqual(shop.effects(), []);
+});
+
 test("a listener does not hear of a stage that an earlier one has cancelled", () => {
   const app = new Application("shop");
   const order = app.workflow<true>(new State("order", "new"), { done: "paid", stuck: "stuck" });

@@ -14,7 +14,7 @@ Status: in force.
 | `put` the items, and `get` them back | No. A `Map.Entry` cannot be stored, and an input that was read in part bars its items' class. |
 | Compare their JSON | No. JSON gives a set an order, and loses masked fields, regions and subtypes, so two items can look alike. |
 | Store only a digest, and fail if no present item has it | No. Leaving out a refused item of 0 cents would stop its order. |
-| **A digest of the fields, and a copy if its JSON binds to an equal value** | Chosen. The present item with that digest is taken, or else the copy. TypeScript stores plain data as it is, and a digest for the rest. |
+| **A digest of the fields, and a copy if its JSON binds to an equal value** | Chosen. The present item with that digest is taken, or else the copy. TypeScript stores plain data as it is, and a digest for the rest. It too takes the present item first. |
 
 The copies of a stage may take 64 KiB, so large items do not use up the run's limit. A copy is not given to code that expects a field which it lacks.
 

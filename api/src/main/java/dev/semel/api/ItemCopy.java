@@ -36,9 +36,10 @@ record ItemCopy(String type, String json, List<ItemCopy> parts) {
       return ofParts(tx, all instanceof Set ? "set" : "list", all);
     }
     try {
-      byte[] json = tx.toJson(value);
-      return value.equals(tx.bind(json, Records.Json.EVENT, value.getClass()))
-          ? new ItemCopy(value.getClass().getName(), new String(json, UTF_8), List.of())
+      String json = new String(tx.toJson(value), UTF_8);
+      Object bound = tx.bind(json.getBytes(UTF_8), Records.Json.EVENT, value.getClass());
+      return Values.areEqual(value, bound)
+          ? new ItemCopy(value.getClass().getName(), json, List.of())
           : null;
     } catch (RuntimeException doesNotBind) {
       return null;

@@ -3,7 +3,9 @@ package dev.semel.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ record StageItems<I, T>(
     List<T> present = listing.apply(input);
     return stored == null || isStep
         ? present.get(place)
-        : stored.get(place).among(tx, present, code, stage);
+        : stored.get(place).among(tx, present, place, code, stage);
   }
 
   /** Whether the stored input fixes the items' places, since they are one of its own lists. */
@@ -43,6 +45,25 @@ record StageItems<I, T>(
     }
     List<T> items = listing.apply(input);
     return Values.holds(input, items)
-        && new String(storedInput, UTF_8).contains(new String(tx.toJson(items), UTF_8));
+        && (new String(storedInput, UTF_8).contains(new String(tx.toJson(items), UTF_8))
+            || hasListOf(tx, tx.bind(storedInput, Records.Json.RECORD, Object.class), items));
+  }
+
+  /** Whether some list in this JSON binds to the items, whose own JSON may be another by now. */
+  private static boolean hasListOf(Transaction tx, @Nullable Object json, List<?> items) {
+    if (json instanceof Map<?, ?> fields) {
+      return fields.values().stream().anyMatch(it -> hasListOf(tx, it, items));
+    }
+    return json instanceof List<?> list
+        && list.size() == items.size()
+        && IntStream.range(0, list.size()).allMatch(at -> bindsTo(tx, list.get(at), items.get(at)));
+  }
+
+  private static boolean bindsTo(Transaction tx, Object json, Object item) {
+    try {
+      return Values.areEqual(tx.bind(tx.toJson(json), Records.Json.RECORD, item.getClass()), item);
+    } catch (RuntimeException doesNotBind) {
+      return false;
+    }
   }
 }

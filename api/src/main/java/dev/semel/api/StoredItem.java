@@ -23,7 +23,7 @@ record StoredItem(String digest, @Nullable ItemCopy copy) {
     List<StoredItem> stored = new ArrayList<>();
     for (Object item : items) {
       String digest = Values.digest(tx, item);
-      if (!Objects.equals(byDigest.computeIfAbsent(digest, it -> item), item)) {
+      if (!Values.areEqual(byDigest.computeIfAbsent(digest, it -> item), item)) {
         throw new IllegalArgumentException(
             "two items of a stage look alike and are not equal; make a record of "
                 + item.getClass().getName());
@@ -38,11 +38,13 @@ record StoredItem(String digest, @Nullable ItemCopy copy) {
   /**
    * The equal one of the items that the present code gives, or else a copy.
    *
+   * @param place where it was, and where the search begins, since one run may look for all items
    * @param code loads the application's classes
    */
   @SuppressWarnings("unchecked") // An action that takes another class fails its run.
-  <T> T among(Transaction tx, List<T> present, ClassLoader code, String stage) {
-    for (T item : present) {
+  <T> T among(Transaction tx, List<T> present, int place, ClassLoader code, String stage) {
+    for (int tried = 0; tried < present.size(); tried++) {
+      T item = present.get((place + tried) % present.size());
       if (Values.digest(tx, item).equals(digest)) {
         return item;
       }

@@ -2,21 +2,26 @@ package dev.semel.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.temporal.TemporalAccessor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +33,26 @@ import org.jspecify.annotations.Nullable;
 final class Values {
   private static final int DIGEST_BYTES = 12;
 
+  /** A record's fields, in the order of their names. */
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          List<Field> fields =
+              Stream.of(type.getDeclaredFields())
+                  .filter(it -> !Modifier.isStatic(it.getModifiers()))
+                  .sorted(Comparator.comparing(Field::getName))
+                  .toList();
+          fields.forEach(it -> it.setAccessible(true));
+          return fields;
+        }
+      };
+
   private Values() {}
 
   /** It ignores the order of sets, maps and fields, and fields that are null. */
   static String digest(Transaction tx, @Nullable Object value) {
-    String text = describe(tx, value);
+    String text = describe(tx, value, new StringBuilder()).toString();
     ByteBuffer chars = ByteBuffer.allocate(text.length() * Character.BYTES);
     chars.asCharBuffer().put(text); // UTF-8 would lose half of a surrogate pair.
     return digest(chars.array());
@@ -49,35 +69,67 @@ final class Values {
 
   /** Whether a value is this very list, or is a record that holds it at any depth. */
   @SuppressWarnings("ReferenceEquality") // An equal list may have its order by chance.
-  static boolean holds(Object value, List<?> list) {
+  static boolean holds(@Nullable Object value, List<?> list) {
     return value == list
-        || (value instanceof Record
-            && fieldsOf(value).values().stream().anyMatch(it -> holds(it, list)));
+        || (value instanceof Record && fieldsOf(value).stream().anyMatch(it -> holds(it, list)));
   }
 
-  private static String describe(Transaction tx, @Nullable Object value) {
+  /** As {@code equals}, but arrays at any depth are equal if their elements are. */
+  static boolean areEqual(@Nullable Object one, @Nullable Object other) {
+    return Objects.equals(one, other) || Objects.equals(withoutArrays(one), withoutArrays(other));
+  }
+
+  private static @Nullable Object withoutArrays(@Nullable Object value) {
+    if (value instanceof Record) {
+      return Arrays.asList(value.getClass(), withoutArrays(fieldsOf(value)));
+    } else if (value instanceof Map<?, ?> map) {
+      return withoutArrays(map.entrySet());
+    } else if (value instanceof Map.Entry<?, ?> entry) {
+      return withoutArrays(Arrays.asList(entry.getKey(), entry.getValue()));
+    } else if (value instanceof Collection<?> all) {
+      List<@Nullable Object> parts = new ArrayList<>();
+      all.forEach(it -> parts.add(withoutArrays(it)));
+      return all instanceof Set ? new HashSet<>(parts) : parts;
+    } else if (value != null && value.getClass().isArray()) {
+      return withoutArrays(
+          IntStream.range(0, Array.getLength(value)).mapToObj(at -> Array.get(value, at)).toList());
+    }
+    return value;
+  }
+
+  /** It appends to one text, since a run that stores 32 undos may describe each item as often. */
+  private static StringBuilder describe(Transaction tx, @Nullable Object value, StringBuilder out) {
     if (value == null) {
-      return "";
+      return out;
     } else if (value instanceof Record) {
       // Only its name tells one kind of a sealed interface from another with the same fields.
       Class<?> type = value.getClass();
-      return (type.getInterfaces().length == 0 ? "" : type.getSimpleName())
-          + describe(tx, fieldsOf(value));
+      out.append(type.getInterfaces().length == 0 ? "" : type.getSimpleName()).append('{');
+      for (Field field : FIELDS.get(type)) {
+        Object part = read(field, value);
+        if (part != null) {
+          describe(tx, part, out.append(field.getName()).append('=')).append(',');
+        }
+      }
+      return out.append('}');
     } else if (value instanceof Map<?, ?> map) {
-      return describe(tx, map.entrySet());
+      return describe(tx, map.entrySet(), out);
     } else if (value instanceof Map.Entry<?, ?> entry) {
-      return describe(tx, Arrays.asList(entry.getKey(), entry.getValue()));
+      return describe(tx, Arrays.asList(entry.getKey(), entry.getValue()), out);
+    } else if (value instanceof Set<?> all) {
+      Stream<String> parts = all.stream().map(it -> describe(tx, it, new StringBuilder()) + ",");
+      return out.append(parts.sorted().collect(Collectors.joining("", "[", "]")));
     } else if (value instanceof Collection<?> all) {
-      Stream<String> parts = all.stream().map(it -> describe(tx, it));
-      return (all instanceof Set ? parts.sorted() : parts)
-          .collect(Collectors.joining(",", "[", "]"));
+      out.append('[');
+      all.forEach(it -> describe(tx, it, out).append(','));
+      return out.append(']');
     } else if (value instanceof Object[] array) {
-      return describe(tx, Arrays.asList(array));
+      return describe(tx, Arrays.asList(array), out);
     } else if (value instanceof Optional<?> optional) {
-      return describe(tx, optional.orElse(null));
+      return describe(tx, optional.orElse(null), out);
     }
     String text = textOf(tx, value);
-    return text.length() + ":" + text;
+    return out.append(text.length()).append(':').append(text);
   }
 
   private static String textOf(Transaction tx, Object leaf) {
@@ -86,24 +138,25 @@ final class Values {
     } else if (leaf instanceof byte[] bytes) {
       return digest(bytes);
     }
-    return leaf instanceof String || leaf instanceof Number || leaf instanceof TemporalAccessor
+    return leaf instanceof String
+            || leaf instanceof Number
+            || leaf instanceof Boolean
+            || leaf instanceof TemporalAccessor
         ? leaf.toString()
         : new String(tx.toJson(leaf), UTF_8);
   }
 
-  /** Those that are not null. */
-  private static Map<String, Object> fieldsOf(Object record) {
-    Map<String, Object> fields = new TreeMap<>();
-    for (Field field : record.getClass().getDeclaredFields()) {
-      if (!Modifier.isStatic(field.getModifiers())) {
-        field.setAccessible(true);
-        try {
-          Optional.ofNullable(field.get(record)).ifPresent(it -> fields.put(field.getName(), it));
-        } catch (IllegalAccessException e) {
-          throw new AssertionError("the field has been made accessible", e);
-        }
-      }
+  private static List<@Nullable Object> fieldsOf(Object record) {
+    List<@Nullable Object> values = new ArrayList<>();
+    FIELDS.get(record.getClass()).forEach(it -> values.add(read(it, record)));
+    return values;
+  }
+
+  private static @Nullable Object read(Field field, Object record) {
+    try {
+      return field.get(record);
+    } catch (IllegalAccessException e) {
+      throw new AssertionError("the field has been made accessible", e);
     }
-    return fields;
   }
 }

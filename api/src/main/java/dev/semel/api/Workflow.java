@@ -402,7 +402,9 @@ public final class Workflow<I> {
     tx.put(progressName, progress.in(state, progress.items(), isBeyondUndoing(tx, progress)));
     for (Stage stage : stages.values()) {
       if (stage.signal != null) {
-        earlyValue(tx, stage.state).ifPresent(it -> results.putValue(tx, stage.state, it));
+        earlyValue(tx, stage.state)
+            .filter(it -> !results.has(tx, stage.state))
+            .ifPresent(it -> results.putValue(tx, stage.state, it));
         stage.signal.cancel(tx);
       }
     }

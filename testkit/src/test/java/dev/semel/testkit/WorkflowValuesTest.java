@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import dev.semel.api.Application;
 import dev.semel.api.Effect;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
+import dev.semel.api.Signal;
 import dev.semel.api.State;
 import dev.semel.api.Workflow;
 import java.time.DayOfWeek;
@@ -17,8 +19,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The items and answers that a workflow keeps come back as they were, whatever their classes. */
@@ -46,6 +50,52 @@ class WorkflowValuesTest {
   }
 
   record Hold(String id) {}
+
+  record Seller(String name, Set<String> tags) {
+    public boolean isLocal() {
+      return true;
+    }
+  }
+
+  record Basket(List<Seller> sellers) {}
+
+  /** Its keys fail as under feature level 12, which stored no progress. */
+  private record Market(String name) implements Application {
+    @Override
+    public void register(Registry app, Settings settings) {
+      State state = new State("order", "new");
+      var order = Workflow.declare(app, state, Basket.class, Set.of("bank"), "paid", "stuck");
+      order.each("paying", Basket::sellers, (_, it) -> call("/pay/" + it.name), "unpaid");
+      app.command("place", Basket.class, Set.of("bank"), order::start);
+      app.command(
+          "retry",
+          byte[].class,
+          Set.of("bank"),
+          (tx, _) -> {
+            tx.delete("~workflow/order/~progress");
+            return order.retry(tx);
+          });
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Applications have such records.
+  record Label(String to, byte[] form) {}
+
+  /** It is no record, so each comparison with a stored item writes its JSON. */
+  static final class Counted {
+    private final int number;
+    private final AtomicInteger writes;
+
+    Counted(int number, AtomicInteger writes) {
+      this.number = number;
+      this.writes = writes;
+    }
+
+    public int getNumber() {
+      writes.incrementAndGet();
+      return number;
+    }
+  }
 
   private record Shop(String name, Consumer<Workflow<Long>> stages) implements Application {
     @Override
@@ -94,6 +144,60 @@ class WorkflowValuesTest {
   void itemsThatCannotBeToldApartAreRefusedBeforeAnyActs() {
     assertThatThrownBy(() -> retried(List.of(new Opaque(), new Opaque()), List.of()))
         .hasMessageContaining("look alike and are not equal");
+  }
+
+  @Test
+  void itemsWithEqualArraysAreEqual() {
+    List<Label> labels = Stream.generate(() -> new Label("ann", new byte[] {1})).limit(2).toList();
+    assertThat(retried(labels, labels)).isSameAs(labels.getFirst());
+    List<long[]> sums = List.of(new long[] {1}, new long[] {1});
+    assertThat(retried(sums, List.of())).isEqualTo(new long[] {1});
+    assertThatThrownBy(() -> retried(List.of(new byte[] {-1}), List.of()))
+        .hasMessageContaining("no longer gives an item");
+  }
+
+  @Test
+  void anUndoLooksAtOneItemIfTheOrderIsTheSame() {
+    AtomicInteger writes = new AtomicInteger();
+    List<Counted> items = IntStream.range(0, 32).mapToObj(it -> new Counted(it, writes)).toList();
+    Sandbox shop =
+        placed(it -> it.each("holding", _ -> items, (_, _) -> call("/h"), (_, _) -> call("/v")));
+    writes.set(0);
+    shop.settle(Call::succeed);
+    assertThat(writes).hasValue(items.size());
+  }
+
+  @Test
+  void undoingKeepsTheValueThatEndedAWait() {
+    Sandbox shop =
+        placed(
+            order -> {
+              Signal<String> bid = order.await("bidding", String.class, Duration.ofDays(1));
+              order.step(
+                  "charging",
+                  (_, _) -> call("/charge"),
+                  (tx, _) ->
+                      call("/refund/" + order.resultOf(tx, "bidding", String.class).orElseThrow()));
+              order.onEntered(
+                  (tx, state) -> {
+                    if (!state.startsWith("cancel")) {
+                      bid.give(tx, state.equals("bidding") ? "ann" : "bob");
+                    }
+                  });
+            });
+    shop.command("k", "cancel", "0");
+    assertThat(shop.settle(Call::succeed)).map(Call::path).endsWith("/refund/ann");
+  }
+
+  @Test
+  void aFailureOfLevel12IsRetriedThoughItsItemsWriteOtherJson() {
+    Sandbox market = new Sandbox(new Market("market"), "bank");
+    String sellers = "{'sellers':[{'name':'ann','tags':['x']},{'name':'bob','tags':[]}]}";
+    market.command("k", "place", sellers.replace('\'', '"').getBytes(UTF_8));
+    market.call("bank", "/pay/ann").succeed();
+    market.call("bank", "/pay/bob").refuse(402);
+    market.command("k", "retry", "0");
+    assertThat(market.calls()).map(Call::path).containsExactly("/pay/bob");
   }
 
   @Test
