@@ -23,7 +23,7 @@ interface WallTime {
   offset: number;
 }
 
-/** The previous release leaves this record as it is, so it counts only if the series has the same next time. */
+/** It is stored with its zone. The previous release leaves it as it is, so that and the next time must be the series'. */
 interface WallTimes {
   last?: WallTime | undefined;
   next: WallTime;
@@ -117,15 +117,15 @@ export class Schedule {
   }
 
   #wallTimesOf(records: Records, series: Series, times: CronTimes): WallTimes {
-    const walls = records.get<WallTimes>(this.name + WALL_TIMES);
+    const walls = records.get<WallTimes & { zone: string }>(this.name + WALL_TIMES);
     const next = Date.parse(series.next);
-    return walls?.next.time === next ? walls : { next: wallTime(times, next) };
+    return walls?.zone === series.zone && walls.next.time === next ? walls : { next: wallTime(times, next) };
   }
 
   #set(tx: Transaction, series: Omit<Series, "next">, walls: WallTimes): void {
     const next = new Date(walls.next.time);
     tx.put(this.name, { ...series, next: next.toISOString() });
-    tx.put(this.name + WALL_TIMES, walls);
+    tx.put(this.name + WALL_TIMES, { ...walls, zone: series.zone });
     tx.schedule(this.name, next, this.name, true);
   }
 }

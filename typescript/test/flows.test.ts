@@ -106,8 +106,20 @@ test("a time that has run is not next again after clocks go back", () => {
 test("a wall time runs once when its zone's rules change", () => {
   const { store, records, fire, runs } = looseSeries();
   store("0 6 * * *", "UTC", "05:00");
-  records.set("~schedule/renewal/~wall", { next: { time: Date.parse("2027-01-01T05:00Z"), offset: 3_600_000 } });
+  records.set("~schedule/renewal/~wall", {
+    zone: "UTC",
+    next: { time: Date.parse("2027-01-01T05:00Z"), offset: 3_600_000 },
+  });
   fire("05:00");
+  fire("06:00");
+
+  assert.deepEqual(runs, ["06:00"]);
+});
+
+test("the offset of a zone that the previous release has replaced moves no time", () => {
+  const { start, store, fire, runs } = looseSeries();
+  start("00:30", "0 7 * * *", "RUN_ALL", "Europe/Paris");
+  store("0 6 * * *", "UTC", "06:00");
   fire("06:00");
 
   assert.deepEqual(runs, ["06:00"]);

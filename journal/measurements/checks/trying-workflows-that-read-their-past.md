@@ -12,7 +12,7 @@ A model that wrote neither change read both, and tried them on real nodes with j
 
 ## What did not
 
-All six are fixed, and none is in a release.
+All seven are fixed, and none is in a release.
 
 - [A TypeScript undo got a copy of its item](../../bugs/applications/undo-gets-a-copy-of-its-item.md).
 - [Undoing replaced a wait's value](../../bugs/applications/undoing-replaces-a-waits-value.md).
@@ -20,9 +20,8 @@ All six are fixed, and none is in a release.
 - [Equal items with arrays stopped a workflow](../../bugs/applications/equal-arrays-stop-a-stage.md).
 - [A filter stopped a retry](../../bugs/applications/filter-stops-items-with-optional-fields.md).
 - [An old failure's retry got 409](../../bugs/applications/old-failure-over-the-inputs-list-gets-409.md).
+- [A schedule trusted another zone's offset](../../bugs/applications/schedule-trusts-another-zones-offset.md).
 
 ## Not tried
 
 Restores of open workflows, a wait's timeout during the upgrade, and a change of a zone's rules on a real node.
-
-One lead is from reading alone. If the old library moves a series to another zone with the same next instant, the new one trusts its stale offset, and can run that time late.

@@ -27,9 +27,10 @@ public final class Schedule {
 
   /**
    * A record of its own, since the previous release could not replace a series with more fields.
-   * That release leaves it as it is, so it counts only if the series has the same next time.
+   * That release leaves it as it is, so it counts only if the series has the same zone and next
+   * time.
    */
-  record WallTimes(@Nullable WallTime last, WallTime next) {}
+  record WallTimes(String zone, @Nullable WallTime last, WallTime next) {}
 
   private static final String WALL_TIMES = "/~wall";
 
@@ -110,7 +111,7 @@ public final class Schedule {
     set(
         tx,
         new Series(cron, zone.getId(), missed, old == null ? now : old.since, next.time),
-        new WallTimes(last, next));
+        new WallTimes(zone.getId(), last, next));
     return next.time;
   }
 
@@ -144,7 +145,7 @@ public final class Schedule {
     set(
         tx,
         new Series(it.cron, it.zone, it.missed, it.since, next),
-        new WallTimes(last, wallTime(times, next)));
+        new WallTimes(it.zone, last, wallTime(times, next)));
     return true;
   }
 
@@ -168,8 +169,8 @@ public final class Schedule {
   private WallTimes wallTimesOf(Records records, Series series) {
     return records
         .get(name + WALL_TIMES, WallTimes.class)
-        .filter(it -> it.next.time.equals(series.next))
-        .orElseGet(() -> new WallTimes(null, wallTime(timesOf(series), series.next)));
+        .filter(it -> series.zone.equals(it.zone) && it.next.time.equals(series.next))
+        .orElseGet(() -> new WallTimes(series.zone, null, wallTime(timesOf(series), series.next)));
   }
 
   private void set(Transaction tx, Series series, WallTimes walls) {

@@ -166,8 +166,19 @@ class ScheduleTest implements Application {
     Instant six = shop.command("ann", "change", "\"0 6 * * *\"").as(Instant.class);
     Instant five = six.minusSeconds(3600);
     store("0 6 * * *", five);
-    String walls = "{\"next\": {\"time\": \"" + five + "\", \"offsetSeconds\": 3600}}";
-    shop.command("ann", "put", new Stored("/~wall", walls));
+    storeAnHourAhead("Z", five);
+
+    shop.advance(Duration.between(shop.now(), six.plusSeconds(3600)));
+    shop.deliverMessages();
+
+    assertThat(runs).containsExactly(six);
+  }
+
+  /** The previous release changes a series' zone, and leaves its wall times as they are. */
+  @Test
+  void anotherZonesOffsetMovesNoTime() {
+    Instant six = shop.command("ann", "change", "\"0 6 * * *\"").as(Instant.class);
+    storeAnHourAhead("Europe/Paris", six);
 
     shop.advance(Duration.between(shop.now(), six.plusSeconds(3600)));
     shop.deliverMessages();
@@ -185,6 +196,12 @@ class ScheduleTest implements Application {
     shop.command("ann", "change", "\"0 0 * * SUN\"");
 
     assertThat(runs).containsExactly(midnight, midnight.plus(Duration.ofDays(1)));
+  }
+
+  private void storeAnHourAhead(String zone, Instant next) {
+    String walls =
+        "{'zone': '%s', 'next': {'time': '%s', 'offsetSeconds': 3600}}".formatted(zone, next);
+    shop.command("ann", "put", new Stored("/~wall", walls.replace('\'', '"')));
   }
 
   private void store(String cron, Instant next) {
