@@ -1,5 +1,7 @@
 # Trying to break workflows that read their past, and schedules as sets
 
+Status: latest.
+
 A model that wrote neither change read both, and tried them on real nodes with jars and workers.
 
 ## What held
