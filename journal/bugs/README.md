@@ -19,6 +19,7 @@
 | [Nodes that refuse their jars do not see a dropped handler](applications/refused-jars-hide-a-dropped-handler.md) | open |
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
+| [A TypeScript undo got a copy of its item](applications/undo-gets-a-copy-of-its-item.md) | fixed |
 | [A TypeScript workflow forgot an answer in text](applications/workflow-forgets-an-answer-in-text.md) | fixed |
 | [A broken join wrote an answer after its purge](applications/broken-join-writes-after-its-purge.md) | fixed |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
@@ -34,6 +35,7 @@
 | [A file with no settings reset them all](applications/empty-file-resets-every-setting.md) | fixed |
 | [A fill changed text that was not UTF-8](applications/fill-changes-text-that-is-not-utf-8.md) | fixed |
 | [A filled call was dropped during a rolling restart](applications/fill-is-dropped-during-a-rolling-restart.md) | fixed |
+| [A filter stopped a retry whose item lacked an optional field](applications/filter-stops-items-with-optional-fields.md) | fixed |
 | [A full table of messages never drained](applications/full-message-table-never-drains.md) | fixed |
 | [A handler that hung inside `synchronized (tx)` froze its node](applications/handler-that-locks-tx-freezes-nodes.md) | fixed |
 | [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
@@ -77,16 +79,19 @@
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
 | [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | fixed |
+| [A retry after the upgrade got 409 for a list of the input itself](applications/old-failure-over-the-inputs-list-gets-409.md) | fixed |
 | [A rollback after an upgrade can take a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | fixed |
 | [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
+| [A schedule ran late after an old worker had changed its zone](applications/schedule-trusts-another-zones-offset.md) | fixed |
 | [A schedule ran more often than its expression said](applications/schedule-runs-at-wrong-times.md) | fixed |
 | [A schedule ran one wall time twice, or dropped times that it owed](applications/schedule-runs-a-wall-time-twice.md) | fixed |
 | [A sequence lost its 33rd transfer](applications/queued-message-inherits-hops.md) | fixed |
 | [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
+| [A stage of large items hung its outcome handler](applications/large-stage-hangs-its-handler.md) | fixed |
 | [A stage that the code lacked was taken for the end](applications/missing-stage-is-taken-for-the-end.md) | fixed |
 | [A standstill went unnoticed if the member that died was a little slow](applications/skewed-absence-pays-twice.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
@@ -156,8 +161,10 @@
 | [Three things failed on a node that a worker's manual or kit allowed](applications/workers-differ-from-their-kit.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
 | [Twenty slow messages starved a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | fixed |
+| [Two equal items with arrays stopped a workflow](applications/equal-arrays-stop-a-stage.md) | fixed |
 | [Two events shared one ID](applications/two-events-share-one-id.md) | fixed |
 | [Two paused machines sent a late call, and repeated a keyed one](applications/two-paused-machines-send-a-late-call.md) | fixed |
+| [Undoing replaced the value that had ended a wait](applications/undoing-replaces-a-waits-value.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
 | [`semel key show` kept a purged key's timers and refusals for a while](applications/key-show-keeps-a-purged-keys-timer-and-refusals.md) | fixed |
 | [`semel send` never got past purged keys](applications/send-never-gets-past-purged-keys.md) | fixed |

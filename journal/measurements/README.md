@@ -46,6 +46,7 @@
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [Trying the new path of an order from outside](checks/trying-the-path-of-an-order.md) | latest |
 | [Trying the presets, TLS files, webhook routes and clients' first choice](checks/trying-presets-and-edges.md) | latest |
+| [Trying to break workflows that read their past, and schedules as sets](checks/trying-workflows-that-read-their-past.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
 | [A second check from outside](checks/second-outside-check.md) | superseded |
