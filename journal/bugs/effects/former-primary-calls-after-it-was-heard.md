@@ -22,7 +22,6 @@ No seed showed the second. It came from asking what else the same test lets thro
 
 **A test was weaker than it looked.** `stallLoops` let up to three more tasks run before the stall, so a write that was to hang went out at once. The stall now begins with the next task.
 
-**Left.** The loop that ends a view is the one that writes its calls, unless the group has just changed loops. If that former loop alone then hangs between its last check and its write, for longer than the lease, nothing shows it.
-The same holds for a loop that hangs there while its node takes a new disk identity. No handler runs between those two steps, so only the operating system can hold a thread there. This is by reasoning, and no run has shown it.
+**Left.** A group that had just changed loops could still have a call in its former one. [That was fixed later.](former-loop-writes-after-a-repeat.md)
 
 **Tests.** `SilentPrimaryTest.aCallThatWaitsForItsConnectionEndsWithItsView` and `PausedPrimaryScriptsTest.norOnceTheGroupHasMovedOffThatNode`. Both failed before the change.

@@ -16,7 +16,7 @@ The simulator saw none of the standstills, because it could not stop a monotonic
 2. Heartbeats bound it from below. A mark takes that lower bound.
 3. A third party's call is written only on a connection that was open before the last answered round began.
 
-A standstill before the connection opened shows in the echoes, or has ended the view. One after it must outlast the connection too. Callers get one range, `AgreedTime`, and `TimedRounds` makes it.
+A standstill before the connection opened shows in the echoes, or has ended the view. One after it must outlast the connection too. Callers get one range, `AgreedTime`, and `TimedRounds` makes it. A keyed retry needs [every member's clock](any-clock-holds-a-retry.md) as well.
 
 | Option | A woken machine | Cost |
 |---|---|---|

@@ -147,7 +147,8 @@ class DecoderFuzzTest {
                 70,
                 5_000,
                 -4_000,
-                List.of(0, 200))),
+                List.of(0, 200),
+                -86_400_000)),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }

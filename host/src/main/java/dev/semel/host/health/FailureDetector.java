@@ -418,8 +418,10 @@ public final class FailureDetector {
 
   private void send(int node, Peer to) {
     ByteWriter body = Envelope.newFrame();
+    long wallMillis = cluster.clocks().ownMillis();
+    int level = Math.min(cluster.health().own().featureLevel(), to.nodeHealth.featureLevel());
     new Heartbeat(
-            cluster.clocks().ownMillis(),
+            wallMillis,
             rollbackDetector.positionOf(to.lastPosition.disk()),
             to.vouched,
             rollbackDetector.restoredMillis(),
@@ -431,7 +433,10 @@ public final class FailureDetector {
             rollbackDetector.checkedOffsetOf(to.lastPosition.disk()),
             clock.nanos(),
             to.link.echoNanos(clock.nanos()),
-            List.copyOf(cluster.ledGroups))
+            List.copyOf(cluster.ledGroups),
+            level >= FeatureLevel.STORED_EFFECTS
+                ? cluster.clocks().leads().ownStepsMillis(wallMillis)
+                : 0)
         .writeTo(body);
     frames.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }

@@ -16,6 +16,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Members;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -71,6 +72,11 @@ record EnginePorts(
   @Override
   public boolean mayBePaused(int otherNode) {
     return cluster.seek(otherNode, executor.group, members.get());
+  }
+
+  @Override
+  public BooleanSupplier hasLeftThisLoop() {
+    return executor.hasLeftThisLoop();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +163,11 @@ final class GroupExecutor implements GroupTasks {
     return stay.loop.sender;
   }
 
+  /** Gives a test, for any thread, of whether the group's present stay has ended. */
+  BooleanSupplier hasLeftThisLoop() {
+    return stay.isOver;
+  }
+
   /** Ends the rest of the group and its loop, because the group needs its ticks. */
   void wake() {
     stay.loop.wake(stay.resident);
@@ -289,8 +295,10 @@ final class GroupExecutor implements GroupTasks {
     final long clockOffsetNanos;
     final long ticketOffset;
 
-    /** Only this stay's loop uses it. */
-    boolean over;
+    /** Only this stay's loop sets it. */
+    volatile boolean over;
+
+    final BooleanSupplier isOver = () -> over;
 
     Stay(GroupLoop loop, long clockOffsetNanos, long ticketOffset) {
       this.loop = loop;

@@ -26,11 +26,17 @@ public final class MemberClocks {
   private final LongSupplier wallMillis;
   private final LongSupplier nanoTime;
   private final Map<Integer, Beat> peers = new ConcurrentHashMap<>();
+  private final MemberLeads leads;
 
   public MemberClocks(int self, LongSupplier wallMillis, LongSupplier nanoTime) {
     this.self = self;
     this.wallMillis = wallMillis;
     this.nanoTime = nanoTime;
+    leads = new MemberLeads(self, wallMillis, nanoTime);
+  }
+
+  public MemberLeads leads() {
+    return leads;
   }
 
   public long ownMillis() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * right clock, so a majority's readings bound the true time.
  *
  * <p>It times rounds that the primary starts anyway, and asks for one only while something waits.
- * {@link #time} and {@link #isConfirmedAfter} are for any thread, and the rest for the group's
+ * {@link #time} and the {@link Confirmations} are for any thread, and the rest for the group's
  * loop. The attacks on it are in journal/decisions/effects/fresh-clocks.md.
  */
 public final class TimedRounds implements Confirmations {
@@ -62,6 +62,7 @@ public final class TimedRounds implements Confirmations {
   private final Member self;
   private final Members members;
   private final MemberClocks clocks;
+  private final Witnesses witnesses;
   private final Predicate<Member> isUp;
   private final Runnable onWanted;
   private final Set<Runnable> waiters = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -102,6 +103,7 @@ public final class TimedRounds implements Confirmations {
     this.clocks = clocks;
     this.isUp = isUp;
     this.onWanted = onWanted;
+    witnesses = new Witnesses(echoes, self, members, clocks);
     readings = new long[members.size()];
     newestNanos = clocks.nanos();
   }
@@ -121,6 +123,18 @@ public final class TimedRounds implements Confirmations {
       onWanted.run();
     }
     return false;
+  }
+
+  @Override
+  public boolean isWitnessedAfter(long nanos, Runnable again) {
+    return isConfirmedAfter(nanos, again) && witnesses.isAfter(nanos, again);
+  }
+
+  @Override
+  public long latestByAnyClock(long sinceMillis, AgreedTime time) {
+    return time.latestMillis() == UNKNOWN
+        ? UNKNOWN
+        : witnesses.timeSince(sinceMillis, time.latestMillis());
   }
 
   @SuppressWarnings("ReferenceEquality") // A round that gains an echo is a new object.
@@ -200,6 +214,7 @@ public final class TimedRounds implements Confirmations {
       readings[members.slots().indexOf(self)] = round.ownMillis;
       countPresentRound();
     }
+    witnesses.review();
   }
 
   private void countPresentRound() {
@@ -232,6 +247,7 @@ public final class TimedRounds implements Confirmations {
     answered = new Answered(beganNanos, readings.clone(), heard[majority - 1]);
     if (isOpen) {
       isOpen = false;
+      witnesses.onAnswered(number, beganNanos);
       for (Runnable waiter : waiters.toArray(new Runnable[0])) {
         waiters.remove(waiter);
         waiter.run();

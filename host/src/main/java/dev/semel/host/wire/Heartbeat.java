@@ -22,6 +22,8 @@ import java.util.List;
  * @param echoNanos the recipient's latest {@code sentNanos}, plus the time since that arrived
  * @param ledGroups see {@code KnownCluster.ledGroups}. An earlier release neither sends nor reads
  *     it.
+ * @param steppedMillis see {@code MemberLeads.ownStepsMillis}. It is 0 unless both nodes support
+ *     level 13.
  */
 public record Heartbeat(
     long wallMillis,
@@ -36,7 +38,8 @@ public record Heartbeat(
     long rememberedCheck,
     long sentNanos,
     long echoNanos,
-    List<Integer> ledGroups) {
+    List<Integer> ledGroups,
+    long steppedMillis) {
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out.varint(wallMillis));
     vouched.writeTo(out);
@@ -44,8 +47,11 @@ public record Heartbeat(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
     out.varint(checkedOffset).varint(rememberedCheck).int64(sentNanos).int64(echoNanos);
     out.list(ledGroups, (group, item) -> item.varint(group));
-    if (nodeHealth.buildsKeyMaps()) {
-      out.bool(true);
+    if (nodeHealth.buildsKeyMaps() || steppedMillis != 0) {
+      out.bool(nodeHealth.buildsKeyMaps());
+    }
+    if (steppedMillis != 0) {
+      out.int64(steppedMillis);
     }
   }
 
@@ -64,11 +70,16 @@ public record Heartbeat(
             in.varint(),
             in.int64(),
             in.int64(),
-            in.hasMore() ? in.list(ByteReader::varint32) : List.of());
-    return in.hasMore() && in.bool() ? read.with(read.nodeHealth.buildingKeyMaps()) : read;
+            in.hasMore() ? in.list(ByteReader::varint32) : List.of(),
+            0);
+    if (!in.hasMore()) {
+      return read;
+    }
+    NodeHealth health = in.bool() ? read.nodeHealth.buildingKeyMaps() : read.nodeHealth;
+    return read.with(health, in.hasMore() ? in.int64() : 0);
   }
 
-  private Heartbeat with(NodeHealth health) {
+  private Heartbeat with(NodeHealth health, long stepped) {
     return new Heartbeat(
         wallMillis,
         remembered,
@@ -82,6 +93,7 @@ public record Heartbeat(
         rememberedCheck,
         sentNanos,
         echoNanos,
-        ledGroups);
+        ledGroups,
+        stepped);
   }
 }

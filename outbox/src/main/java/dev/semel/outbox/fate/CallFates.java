@@ -16,6 +16,7 @@ import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.withdraw.Cancellations;
 import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.Confirmations;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.GroupClock;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks {@link CallRules} about one destination's effects, with their terms, keys and times. */
 public final class CallFates {
   private final PrimaryPorts ports;
+  private final Confirmations confirmations;
   private final GroupClock clock;
   private final DestinationState destinationState;
   private final Cancellations cancellations;
@@ -39,6 +41,7 @@ public final class CallFates {
       Cancellations cancellations,
       LostHistories histories) {
     this.ports = ports;
+    this.confirmations = ports.confirmations();
     this.clock = clock;
     this.destinationState = destinationState;
     this.cancellations = cancellations;
@@ -139,12 +142,27 @@ public final class CallFates {
         : keyLifetimeMillis;
   }
 
+  /** Since when an earlier attempt may have used a call's key, or {@link CallRules#NEVER}. */
+  private static long keyUsedMillis(CallState state) {
+    Marked mark = state.mark();
+    CallEvent.Restarted restart = state.restart();
+    if (mark != null && (state.isInDoubt() || restart != null)) {
+      return mark.wallMillis();
+    }
+    return restart == null ? CallRules.NEVER : restart.sinceMillis();
+  }
+
   private CallTime timeOf(CallState state) {
     AgreedTime time = ports.agreedTime();
     Marked mark = state.mark();
+    long usedMillis = isFenced ? CallRules.NEVER : keyUsedMillis(state);
+    long latestMillis =
+        usedMillis == CallRules.NEVER
+            ? time.latestMillis()
+            : confirmations.latestByAnyClock(usedMillis, time);
     return new CallTime(
         time.earliestMillis(),
-        time.latestMillis() == AgreedTime.UNKNOWN ? CallRules.NEVER : time.latestMillis(),
+        latestMillis == AgreedTime.UNKNOWN ? CallRules.NEVER : latestMillis,
         mark == null ? 0 : clock.elapsedSince(mark.clockMillis()));
   }
 }

@@ -16,6 +16,7 @@ import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.fate.CallFates;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Confirmations;
@@ -31,6 +32,7 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * certainly done nothing. The service cannot reject a deposed primary either, so each call has a
  * deadline that runs from the last time a majority confirmed the view. This machine's clocks may
  * both have stood still since then, so the call also needs a round that began after its connection
- * opened.
+ * opened. Most members' machines may have stood still with it, so a retry that needs its key waits
+ * for every member's clock, and any one of them can hold it.
  */
 public final class ThirdPartyProtocol implements CallProtocol {
 
@@ -143,18 +146,15 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect, CallStop stop) {
-    long keyEndMillis = fates.keyEndMillis(effect);
+    CallDeadline deadline = new CallDeadline(effect, stop);
     return new EffectCall.ThirdParty(
         effect.sequence,
         pathOf(effect.path, requireNonNull(effect.state().mark())),
         effect.body,
         effect.shape,
         effect.row().idempotencyKey(effect.id()),
-        new CallDeadline(effect, keyEndMillis),
-        // A retry that waits for the clocks is stopped, since a late one counts as a failure.
-        keyEndMillis == CallRules.NEVER
-            ? stop
-            : sequence -> stop.stops(sequence) || mayHavePassed(keyEndMillis),
+        deadline,
+        deadline,
         signingTime);
   }
 
@@ -196,10 +196,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
     return terms == null
         ? null
         : new Terms("", Math.max(terms.notAfterMillis(), terms.notAfterMillis() + ENCODING_MILLIS));
-  }
-
-  private boolean mayHavePassed(long wallMillis) {
-    return wallMillis != CallRules.NEVER && ports.agreedTime().mayHavePassed(wallMillis);
   }
 
   @Override
@@ -348,26 +344,54 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   /** The last checks before one call's first byte. */
-  private final class CallDeadline implements Deadline {
+  private final class CallDeadline implements Deadline, CallStop {
     private final long madeNanos = ports.nanos();
     private final long madeWallMillis = ports.wallMillis();
     private final long account = destinationState.account();
+    private final BooleanSupplier hasLeftItsLoop = ports.hasLeftThisLoop();
     private final OpenEffect effect;
+    private final CallStop stop;
     private final long keyMillis;
+    private final long keyUsedMillis;
     private final long keyEndMillis;
     private final @Nullable Terms terms;
 
-    CallDeadline(OpenEffect effect, long keyEndMillis) {
+    CallDeadline(OpenEffect effect, CallStop stop) {
       this.effect = effect;
+      this.stop = stop;
       this.keyMillis = fates.keyMillisLeft(effect);
-      this.keyEndMillis = keyEndMillis;
+      this.keyUsedMillis = requireNonNull(effect.state().mark()).wallMillis();
+      this.keyEndMillis = fates.keyEndMillis(effect);
       this.terms = termsAfterAPause(effect);
       effect.onCalled(madeNanos);
     }
 
     @Override
     public boolean mayUse(long openedNanos, Runnable again) {
-      return confirmations.isConfirmedAfter(openedNanos, again);
+      if (keyEndMillis == CallRules.NEVER) {
+        return confirmations.isConfirmedAfter(openedNanos, again);
+      }
+      // A connection may have outlasted a standstill that ended before this retry was made.
+      return confirmations.isWitnessedAfter(
+          openedNanos - madeNanos > 0 ? openedNanos : madeNanos, again);
+    }
+
+    /**
+     * Only the loop that holds the group writes its calls, so a thread that hangs before a write
+     * cannot be missed by a successor. Such a call is stopped, as is a retry that waits for the
+     * clocks, since a late one counts as a failure.
+     */
+    @Override
+    public boolean stops(long sequence) {
+      return stop.stops(sequence) || hasLeftItsLoop.getAsBoolean() || mayKeyHaveEnded();
+    }
+
+    private boolean mayKeyHaveEnded() {
+      if (keyEndMillis == CallRules.NEVER) {
+        return false;
+      }
+      long latestMillis = confirmations.latestByAnyClock(keyUsedMillis, ports.agreedTime());
+      return latestMillis == AgreedTime.UNKNOWN || latestMillis > keyEndMillis;
     }
 
     @Override
@@ -379,7 +403,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
           || (terms != null && ports.isOverdue(terms))
           || destination.account().getAsLong() != account
           || longerMillis(nowNanos - madeNanos, nowMillis - madeWallMillis) >= keyMillis
-          || mayHavePassed(keyEndMillis);
+          || mayKeyHaveEnded();
     }
   }
 }

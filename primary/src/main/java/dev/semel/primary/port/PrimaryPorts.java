@@ -3,6 +3,7 @@ package dev.semel.primary.port;
 import dev.semel.format.effect.Terms;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,11 @@ public interface PrimaryPorts {
    */
   default boolean mayBePaused(int otherNode) {
     return false;
+  }
+
+  /** Gives a test, for any thread, of whether the group has since left the loop that it is on. */
+  default BooleanSupplier hasLeftThisLoop() {
+    return () -> false;
   }
 
   /** The number of the node that the primary is on. */

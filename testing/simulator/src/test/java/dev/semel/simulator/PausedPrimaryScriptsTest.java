@@ -14,6 +14,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.CallFault;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -136,6 +138,150 @@ class PausedPrimaryScriptsTest {
     assertThat(command("now", "0"))
         .isInstanceOfSatisfying(
             GroupReply.Failure.class, it -> assertThat(it.detail()).contains("clocks"));
+  }
+
+  /** The third member alone has a right clock, and cannot change the view without them. */
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
+  void twoOfThreeThatStoodStillDoNotRetryWithALapsedKey(int level) {
+    start(level, 3);
+    standStillAtTheRetry(1);
+    assertNoRetry();
+  }
+
+  @Test
+  void norFourOfFive() {
+    start(FeatureLevel.HIGHEST);
+    standStillAtTheRetry(3);
+    assertNoRetry();
+  }
+
+  @Test
+  void norIfTheThirdIsHeardLate() {
+    start(FeatureLevel.HIGHEST, 3);
+    standStillAtTheRetry(1);
+    int third = backups.getLast().node();
+    semel.world.after(20_700 * MILLI, semel.cluster.network().sever((from, _, _) -> from == third));
+    assertNoRetry();
+  }
+
+  @Test
+  void norIfTheThirdWasPausedWithItsClocksRunning() {
+    start(FeatureLevel.HIGHEST, 3);
+    standStillAtTheRetry(1);
+    backups.getLast().process().pause(20 * SECOND);
+    assertNoRetry();
+  }
+
+  @Test
+  void norOnceTheThirdHasDied() {
+    start(FeatureLevel.HIGHEST, 3);
+    standStillAtTheRetry(1);
+    semel.world.after(20_400 * MILLI, backups.getLast()::kill);
+    assertNoRetry();
+  }
+
+  @Test
+  void norIfThePrimaryThenDies() {
+    start(FeatureLevel.HIGHEST);
+    standStillAtTheRetry(3);
+    semel.world.after(19_990 * MILLI, primary::kill);
+    assertNoRetry();
+  }
+
+  @Test
+  void norIfTheThirdsClockWasFastAllAlong() {
+    start(FeatureLevel.HIGHEST, 3);
+    backups.getLast().setWallError(DAY_MILLIS);
+    semel.run(SECOND);
+    standStillAtTheRetry(1);
+    assertNoRetry();
+  }
+
+  /** No member's clock has run, so the nodes see just what they would have seen with no pause. */
+  @Test
+  @ExpectedToFail("Known issue: every-machine-stands-still")
+  void norIfAllThreeStoodStill() {
+    start(FeatureLevel.HIGHEST, 3);
+    standStillAtTheRetry(2);
+    assertNoRetry();
+  }
+
+  /** The third member's clock stays ahead of theirs. */
+  @Test
+  void aKeyThatWasDatedAfterTheirStandstillIsRetried() {
+    start(FeatureLevel.HIGHEST, 3);
+    primary.standStill(20_000);
+    backups.getFirst().standStill(20_000);
+    semel.run(25 * SECOND);
+    primary = semel.primary(group);
+    loseTheFirstReply();
+    assertIsRetried();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, -1", "false, 1", "false, -1"})
+  void aClockThatIsSetWrongHoldsNoRetry(boolean isPrimarys, int days) {
+    start(FeatureLevel.HIGHEST, 3);
+    loseTheFirstReply();
+    (isPrimarys ? primary : backups.getFirst()).setWallError(days * DAY_MILLIS);
+    assertIsRetried();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.LOWEST_WRITTEN, FeatureLevel.HIGHEST})
+  void norDoesOneThatWasFastFromItsBootHoldASuccessors(int level) {
+    start(level);
+    backups.getLast().kill();
+    backups.getLast().setWallError(DAY_MILLIS);
+    backups.getLast().start();
+    semel.run(10 * SECOND);
+    primary = semel.primary(group);
+    loseTheFirstReply();
+    primary.kill();
+    assertIsRetried();
+  }
+
+  @Test
+  void norDoesAMemberWhoseLoopsHang() {
+    start(FeatureLevel.HIGHEST, 3);
+    backups.getLast().process().stallLoops(20 * SECOND);
+    loseTheFirstReply();
+    assertIsRetried();
+  }
+
+  private void loseTheFirstReply() {
+    var lost = new ServiceTrouble(Provider.CARDS, ServiceTrouble.ANY_NODE, CallFault.LOST_REPLY, 1);
+    semel.services.begin(lost);
+    call(Provider.CARDS, 0);
+    semel.await("the first attempt", () -> writtenNanos.size() == 1);
+    semel.run(50 * MILLI);
+    semel.services.end(lost);
+  }
+
+  /** The primary and so many backups stand still for 20 s, from just after the retry is queued. */
+  private void standStillAtTheRetry(int backupCount) {
+    loseTheFirstReply();
+    semel.services.whenKeyedCallWaits(
+        _ -> {
+          primary.standStill(20_000);
+          backups.subList(0, backupCount).forEach(it -> it.standStill(20_000));
+        });
+    semel.await("the standstill", () -> primary.process().fakeProcess().isPaused());
+  }
+
+  private void assertNoRetry() {
+    semel.run(30 * SECOND);
+    assertThat(writtenNanos).hasSize(1);
+    primary = semel.primary(group);
+    assertThat(openEffects())
+        .singleElement()
+        .matches(it -> it.state() == EffectReport.State.UNKNOWN);
+  }
+
+  private void assertIsRetried() {
+    semel.run(5 * SECOND);
+    assertThat(writtenNanos).hasSizeGreaterThan(1);
   }
 
   @Test
@@ -279,6 +425,35 @@ class PausedPrimaryScriptsTest {
     assertThat(semel.ask(successor(), group, repeat)).isInstanceOf(GroupReply.Effects.class);
   }
 
+  /** The group's new loop goes on, and answers in the next view. */
+  @Test
+  void norWhileALoopThatTheGroupHasLeftHangs() {
+    start(FeatureLevel.HIGHEST, 5, 3);
+    NodeProcess process = primary.process();
+    process.host().move(group, 1);
+    semel.run(MILLI);
+    trouble(Provider.SMS, CallFault.SLOW_CONNECTION);
+    semel.services.beforeNextWrite(primary.node(), () -> process.stallLoop(1, 40 * SECOND));
+    boolean[] hasMoved = {false};
+    semel.history.add(
+        event -> {
+          if (event instanceof Event.Sent && !hasMoved[0]) {
+            hasMoved[0] = true;
+            assertThat(process.host().loopOf(group)).isOne();
+            process.host().move(group, 0);
+          }
+        });
+    var effect = ((GroupReply.Done) call(Provider.SMS, 0)).effects().getFirst();
+    semel.run(3 * SECOND);
+    process.pause(3 * SECOND);
+    semel.run(20 * SECOND);
+    semel.ask(successor(), group, new GroupRequest.RepeatEffect(effect, 0));
+    semel.run(40 * SECOND);
+
+    assertThat(hasMoved[0]).isTrue();
+    assertThat(writtenNanos).hasSize(1);
+  }
+
   private Machine successor() {
     return backups.stream()
         .filter(it -> ScriptedCluster.status(it, group).map(GroupStatus::report).isPresent())
@@ -291,11 +466,15 @@ class PausedPrimaryScriptsTest {
   }
 
   private void start(int level, int nodes) {
+    start(level, nodes, 1);
+  }
+
+  private void start(int level, int nodes, int loops) {
     var declared =
         List.of(FakeServices.declare(Provider.CARDS), FakeServices.declare(Provider.SMS));
     semel =
         new ScriptedCluster(
-            nodes, 2, 1, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
+            nodes, 2, loops, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
     // The map's group is read every second, and so never sleeps.
     group = 1 - MapAuthority.groupIn(semel.cluster.machine(1).data().map());
     primary = semel.primary(group);
@@ -319,7 +498,11 @@ class PausedPrimaryScriptsTest {
   }
 
   private void trouble(CallFault fault) {
-    semel.services.begin(new ServiceTrouble(Provider.CARDS, ServiceTrouble.ANY_NODE, fault, 1));
+    trouble(Provider.CARDS, fault);
+  }
+
+  private void trouble(Provider provider, CallFault fault) {
+    semel.services.begin(new ServiceTrouble(provider, ServiceTrouble.ANY_NODE, fault, 1));
   }
 
   private void assertTellsTheTime() {
