@@ -37,9 +37,10 @@ class WebhookRollTest extends ProcessTest {
 
     cluster.node(1).kill();
     assertThat(deliver(2, "cards", "refunded")).contains("503", "node 1 has one");
-    awaitAnswer(2, "other", "ignored");
+    assertThat(deliver(2, "cards", "other")).contains("503", "nodes [1] do not answer");
 
     restart(1);
+    awaitAnswer(2, "other", "ignored");
     restart(2);
     // A delivery that got 503 in a change of view may have committed.
     awaitAnswer(2, "refunded", "taken", "repeated");

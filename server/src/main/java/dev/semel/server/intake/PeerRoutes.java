@@ -112,11 +112,13 @@ public final class PeerRoutes {
             .formatted(node.getKey());
       }
     }
-    // A node that is cut off may have missed the restarts of all the others.
     List<Integer> living = living();
-    return 2 * living.stream().filter(answered::contains).count() > living.size()
-        ? null
-        : "too few other nodes answer to show that they have none";
+    if (living.isEmpty()) {
+      return "this node does not know the others yet, which may have one";
+    }
+    // A silent node may have restarted with any route since it last answered.
+    List<Integer> silent = living.stream().filter(node -> !answered.contains(node)).toList();
+    return silent.isEmpty() ? null : "nodes %s do not answer, and may have one".formatted(silent);
   }
 
   private void afterRound(Consumer<Set<Integer>> then) {

@@ -79,17 +79,18 @@ class PeerRoutesTest {
   }
 
   @Test
-  void twoNodesMayBeSilentAndNotThree() {
-    answers.keySet().removeAll(List.of(4, 5));
+  void aSilentNodeMayHaveRestartedWithAnyRoute() {
     assertThat(verdictOn("refund")).isEqualTo(DROPPED);
-    answers.remove(3);
-    assertThat(verdictOn("refund")).contains("too few");
+    answers.remove(5);
+    assertThat(verdictOn("refund")).contains("nodes [5] do not answer");
+    answers.put(5, WITH);
+    assertThat(verdictOn("refund")).contains("node 5 has one");
   }
 
   @Test
   void aNodeWithNoMapDropsNothing() {
     map = null;
-    assertThat(verdictOn("refund")).contains("too few");
+    assertThat(verdictOn("refund")).contains("does not know the others");
   }
 
   @Test
@@ -125,14 +126,14 @@ class PeerRoutesTest {
     assertThat(verdicts).isEmpty();
     hanging.put(5, new CompletableFuture<>()).completeExceptionally(new IOException("late"));
     runTasks();
-    assertThat(verdicts).containsExactly(DROPPED);
+    assertThat(verdicts).hasSize(1);
 
     questions = 0;
     offer("refund");
     runTasks();
     offer("refund");
     runTasks();
-    assertThat(verdicts).containsExactly(DROPPED, DROPPED, DROPPED);
+    assertThat(verdicts).hasSize(3).allMatch(it -> it.contains("nodes [5] do not answer"));
     assertThat(questions).as("node 5 has one open question").isEqualTo(2 * 3 + 1);
 
     hanging.put(5, new CompletableFuture<>()).complete(WITHOUT);
