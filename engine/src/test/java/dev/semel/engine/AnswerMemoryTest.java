@@ -152,6 +152,33 @@ class AnswerMemoryTest {
     assertThat(pay.calls.size()).isBetween(1, MOST_HELD / 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {60_000, 200_000})
+  void noAnswerThatCannotBeAskedForAgainIsLostIfTheDiskFillsDuringItsCall(int bytes) {
+    pay.delayMillis = _ -> 2000;
+    pay.instead = _ -> new Result.Response(200, _ -> null, new byte[bytes], false, 0);
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO)
+                .withConcurrency(2 * EFFECTS),
+            Destination.fenced("ship"));
+    group.newView();
+    IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
+    group.runSeconds(1);
+    group.diskRoom = new DiskRoom(0, 0, 1L << 40);
+    group.services.spoolIsFull = true;
+    group.runSeconds(30);
+
+    assertThat(group.report("pay").unknown()).isZero();
+    assertThat(pay.calls.size()).isBetween(1, MOST_HELD);
+    group.diskRoom = DiskRoom.AMPLE;
+    pay.delayMillis = _ -> 0;
+    group.runSeconds(120);
+    assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+    assertThat(group.services.get("ship").actions).hasSize(EFFECTS);
+  }
+
   /** All calls are in flight when the disk fills, so no handler can take their answers. */
   private void letAThirdPartysAnswersSuddenlyGrow() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);

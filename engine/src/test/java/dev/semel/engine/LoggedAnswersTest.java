@@ -148,7 +148,9 @@ class LoggedAnswersTest {
   void aHandOverWaitsUntilTheSpoolIsInTheLog(DestinationKind kind) {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, 1 << 20, 0);
     start(kind);
-    pay.instead = _ -> FakeServices.response(200, LARGE);
+    // An at-most-once call holds memory for its answer, so only a larger reply is spooled.
+    String reply = LARGE + " ".repeat(kind == DestinationKind.AT_MOST_ONCE ? 500_000 : 0);
+    pay.instead = _ -> FakeServices.response(200, reply);
     emit(60);
     assertThat(group.services.spooled).isPositive();
 

@@ -13,6 +13,7 @@ public final class MemoryShare {
   private long reportedBytes;
   private long activeBytes;
   private long answerBytes;
+  private long heldBytes;
   private boolean closed;
 
   /** The primary's own part of the budget is divided evenly among its {@code queues}. */
@@ -35,7 +36,20 @@ public final class MemoryShare {
     activeBytes += changeBytes;
   }
 
-  /** Counts an answer, or the room that a call holds for one. */
+  /** Counts the room that calls hold for answers which cannot be asked for again. */
+  public void holdForAnswers(long changeBytes) {
+    if (!closed) {
+      heldBytes += changeBytes;
+      budget.holdForAnswers(changeBytes);
+    }
+  }
+
+  /** Whether another call may hold such room. One always may when nothing is active. */
+  public boolean mayHoldMoreForAnswers() {
+    return budget.mayHoldMoreForAnswers() || activeBytes + heldBytes < ownBytes();
+  }
+
+  /** Counts an answer that has come. */
   public void addAnswer(long changeBytes) {
     add(changeBytes);
     addActive(changeBytes);
@@ -100,6 +114,7 @@ public final class MemoryShare {
   }
 
   public void close() {
+    holdForAnswers(-heldBytes);
     closed = true;
     budget.use(-reportedBytes);
   }

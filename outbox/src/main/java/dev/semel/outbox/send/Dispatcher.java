@@ -34,6 +34,7 @@ import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
+import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -433,7 +434,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     effect.startCall();
     inFlight++;
-    unrepeatableInFlight += needsItsAnswer(effect) ? 1 : 0;
+    countIfUnrepeatable(effect, 1);
     counts.sent++;
     memory.addActive(effect.bytes());
     ports.sender().send(destinationState.channel(), protocol.call(effect, stopOf(effect)), this);
@@ -445,8 +446,19 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return deadline == null ? stopped : stopped.orOverdue(ports, deadline);
   }
 
+  /** Such a call holds memory for its answer, since the disk may be full by the time that comes. */
+  private void countIfUnrepeatable(OpenEffect effect, int change) {
+    if (needsItsAnswer(effect)) {
+      unrepeatableInFlight += change;
+      memory.holdForAnswers((long) change * ServiceAnswer.MAX_BODY_BYTES);
+    }
+  }
+
   private boolean hasRoomForCall() {
-    return memory.hasRoomForCall() && spooled.isEmpty() && hasRoomForAnswers(inFlight());
+    return memory.hasRoomForCall()
+        && spooled.isEmpty()
+        && (!hasUnrepeatableCalls() || memory.mayHoldMoreForAnswers())
+        && hasRoomForAnswers(inFlight());
   }
 
   /**
@@ -489,9 +501,27 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return;
     } else if (!(result instanceof Result.WithBody response) || memory.hasRoomForResponse()) {
       onEnded(sequence, result);
-    } else if (!spooled.add(sequence, response)) {
-      onEnded(sequence, memory.hasRoomForAnswer(response.body().length) ? result : SpoolFile.LOST);
+    } else {
+      keepOrSpool(sequence, response);
     }
+  }
+
+  /** A body that exceeds the room which its call holds is cut to that size when it is judged. */
+  private void keepOrSpool(long sequence, Result.WithBody response) {
+    boolean holdsRoom = holdsRoomForAnswer(sequence);
+    int bytes = response.body().length;
+    if (holdsRoom && bytes <= ServiceAnswer.MAX_BODY_BYTES) {
+      onEnded(sequence, response);
+    } else if (!spooled.add(sequence, response)) {
+      onEnded(sequence, holdsRoom || memory.hasRoomForAnswer(bytes) ? response : SpoolFile.LOST);
+      log.requestWork(Urgency.PROMPT);
+    }
+  }
+
+  private boolean holdsRoomForAnswer(long sequence) {
+    return hasUnrepeatableCalls()
+        && slots.get(sequence) == null
+        && needsItsAnswer(calling(sequence));
   }
 
   private void onEnded(long sequence, Result.OfSend result) {
@@ -529,7 +559,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       effect.onCalled(sample.calledNanos());
     }
     inFlight--;
-    unrepeatableInFlight -= needsItsAnswer(effect) ? 1 : 0;
+    countIfUnrepeatable(effect, -1);
     effect.onCallEnded(nowNanos);
     destinationState.stoppedCalls().onCallEnded(effect.sequence);
     memory.addActive(-effect.bytes());

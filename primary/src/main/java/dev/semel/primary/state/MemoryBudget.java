@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryBudget {
   private final long bytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong heldForAnswersBytes = new AtomicLong();
   private final AtomicInteger primaries = new AtomicInteger();
 
   public MemoryBudget(long bytes) {
@@ -36,6 +37,17 @@ public final class MemoryBudget {
   boolean tryUse(long more) {
     return usedBytes.getAndUpdate(used -> used + more <= bytes ? used + more : used) + more
         <= bytes;
+  }
+
+  /** Like {@link #use}, for room that calls in flight hold for their answers. */
+  public void holdForAnswers(long change) {
+    use(change);
+    heldForAnswersBytes.addAndGet(change);
+  }
+
+  /** They may hold a quarter, which is what a tight budget has left. */
+  public boolean mayHoldMoreForAnswers() {
+    return heldForAnswersBytes.get() < bytes / 4;
   }
 
   public long usedBytes() {
