@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** [Any one member's clock holds a retry](../../decisions/effects/any-clock-holds-a-retry.md), unless its lead is known to be an error. [One case stays open](every-machine-stands-still.md).
 
+**Rerun on real nodes.** With a provider that fails each first reply, all 24 calls acted twice at `c083cef6f`, and none with the fix. With no standstill and one clock set a day ahead, all 24 were retried and closed. Each is one run.
+
 **Test.** `PausedPrimaryScriptsTest.twoOfThreeThatStoodStillDoNotRetryWithALapsedKey`, and the cases after it.
