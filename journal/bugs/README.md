@@ -261,6 +261,7 @@
 
 | Page | Status |
 |---|---|
+| [A keyed retry acts twice if every machine that is heard has stood still](effects/every-machine-stands-still.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
@@ -318,6 +319,7 @@
 | [A late claim took a key that had been given back](effects/late-claim-takes-a-freed-key.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A long list or a PDF was read again and again](effects/stripe-long-list-is-read-again-and-again.md) | fixed |
+| [A loop that its group had left wrote a call after an operator's repeat](effects/former-loop-writes-after-a-repeat.md) | fixed |
 | [A marked replay under a key from before an upgrade read as a success](effects/marked-replay-of-an-old-key-reads-as-done.md) | fixed |
 | [A message to the outbox could choose a provider's key](effects/message-to-the-outbox-may-choose-a-key.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
@@ -435,6 +437,7 @@
 | [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
 | [Many cancelled calls with chosen keys were never withdrawn](effects/spilled-withdrawals-never-end.md) | fixed |
 | [Many deadlines in a backlog stopped a group](effects/many-deadlines-stop-a-group.md) | fixed |
+| [Most machines stood still, and keyed calls acted twice](effects/most-machines-stand-still.md) | fixed |
 | [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
 | [Old equal calls took no turns once their key was used again](effects/reused-key-lets-repeats-overtake.md) | fixed |
 | [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |

@@ -87,6 +87,7 @@
 | [An action belongs to one key, and is emitted once](effects/emitting-an-action-once.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
+| [Any one member's clock can hold a keyed retry](effects/any-clock-holds-a-retry.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
 | [One handler for several calls' outcomes](effects/joins.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
