@@ -133,6 +133,7 @@ public final class Decision<R> {
   byte[] reply = NO_REPLY;
   boolean purges;
   boolean stores;
+  boolean shares;
 
   /** Those that the run has read or written, in the order of their first use. */
   public List<Touched<R>> records() {
@@ -197,6 +198,11 @@ public final class Decision<R> {
     return stores;
   }
 
+  /** Whether it leaves those to a sequence or a saga, so that they become {@link SharedEffects}. */
+  public boolean shares() {
+    return shares;
+  }
+
   /** Whether it begins anything from which a call can follow. */
   public boolean needsKeys() {
     boolean needs = !effects.isEmpty();
@@ -224,5 +230,6 @@ public final class Decision<R> {
     reply = NO_REPLY;
     purges = false;
     stores = false;
+    shares = false;
   }
 }

@@ -401,7 +401,8 @@ public final class WriteSet<R> extends ConfinedRun
     HandlerStack.requireSomeRoom();
     checkRunning();
     effects().cancel(name);
-    decision.stores |= ReservedNames.releasesStored(name);
+    decision.shares |= ReservedNames.releasesStored(name);
+    decision.stores |= decision.shares;
   }
 
   private EmittedEffects effects() {
@@ -418,6 +419,7 @@ public final class WriteSet<R> extends ConfinedRun
     Shape shape = checkEffect(effect);
     effects().check(effect, json, shape);
     decision.stores = true;
+    decision.shares |= effect.handler() != null && ReservedNames.releasesStored(effect.handler());
   }
 
   private @Nullable Shape checkEffect(Effect effect) {

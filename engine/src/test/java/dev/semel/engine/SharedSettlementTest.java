@@ -7,7 +7,9 @@ import dev.semel.api.Transaction;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,52 @@ class SharedSettlementTest extends QueueFixture {
 
     assertThat(isSettled(waiting("ann", tx -> tx.emit(call("plain"))))).isTrue();
     assertThat(isSettled(waiting("bob", tx -> events.emit(tx, call("event"))))).isTrue();
+  }
+
+  @Test
+  void aBacklogIsSearchedOnlyForAKeyThatHasASharedEffectInIt() {
+    pileUpABacklog();
+    GroupRequest.Command behind = waiting("ann", tx -> events.emit(tx, call("behind")));
+    assertThat(isSettled(behind)).isFalse();
+
+    assertThat(isSettledWithNoSearch(tx -> events.emit(tx, call("event")))).isTrue();
+  }
+
+  /** The built-in outbox checks each of its calls. */
+  @Test
+  void aCheckThatNoLibraryMakesAwaitsNoSharedEffect() {
+    group.newView();
+    makeBusyIf(true);
+
+    assertThat(isSettled(waiting("ann", tx -> tx.check(call("follower"))))).isTrue();
+  }
+
+  /** The sequences of "ann" and of a hundred other keys are open at a paused destination. */
+  private void pileUpABacklog() {
+    group.limits = group.limits.withLittleMemory(16);
+    app.destinations = Set.of("pay", "ship");
+    group.newView();
+    group.ask(new GroupRequest.SetPaused("ship", true));
+    for (int i = 0; i <= 100; i++) {
+      group.ask(
+          app.command(
+              i == 50 ? "ann" : "key" + i,
+              tx -> {
+                events.emit(tx, Effect.call("ship", "/calls", 0));
+                return 0;
+              }));
+    }
+    pass(3);
+  }
+
+  /** No read of the store ends once the command has committed. */
+  private boolean isSettledWithNoSearch(Consumer<Transaction> handler) {
+    group.services.get("pay").delayMillis = _ -> 500;
+    CompletableFuture<GroupReply> reply = group.submit(waiting("bob", handler));
+    group.run(Duration.ofMillis(200));
+    group.heldReads = new ArrayList<>();
+    group.runSeconds(3);
+    return !((GroupReply.Done) reply.getNow(null)).unsettled();
   }
 
   private GroupRequest.Command waiting(String key, Consumer<Transaction> handler) {

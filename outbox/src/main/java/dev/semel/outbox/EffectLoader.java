@@ -258,7 +258,7 @@ final class EffectLoader {
           || sequences.timesUncertain(sequence) > 0) {
         admit(each, 0, /* isDue= */ true);
       } else {
-        stored.add(Place.BACKLOG, sequence, row.commandId(), row.intent().hasHandler());
+        stored.add(Place.BACKLOG, sequence, row);
       }
     }
     stored.onSurveyed(part);

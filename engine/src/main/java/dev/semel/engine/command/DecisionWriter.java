@@ -110,7 +110,9 @@ record DecisionWriter(
 
   /** The run may have no effect of its own that holds its ID and its records. */
   private void noteStoring(HandlerRun run, long commandId) {
-    storing.add(SharedEffects.idOf(run.appKey()), commandId);
+    if (run.decision().shares()) {
+      storing.add(SharedEffects.idOf(run.appKey()), commandId);
+    }
     if (run.parent() == null) {
       log.entry().useCommandId(commandId);
     } else {

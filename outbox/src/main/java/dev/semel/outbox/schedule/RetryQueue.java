@@ -75,7 +75,7 @@ public final class RetryQueue {
           for (DueRow row : page.rows()) {
             Retry retry = Retry.of(row);
             if (stored.isUnread(retry.sequence)) {
-              stored.add(Place.INDEXED_EARLIER, retry.sequence, retry.commandId, retry.hasHandler);
+              stored.addIndexed(retry.sequence, retry.commandId, retry.hasHandler);
             }
           }
           awaitsFirstPage = false;

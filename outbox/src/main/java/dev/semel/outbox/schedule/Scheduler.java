@@ -466,7 +466,7 @@ public final class Scheduler {
       return false;
     }
     table.remove(effect);
-    stored.add(place, effect.sequence, effect.commandId, effect.hasHandler);
+    stored.add(place, effect.sequence, effect.row());
     storedCommands.onSpilled(effect);
     counters.count(Event.EFFECT_SPILLED);
     return true;

@@ -60,7 +60,7 @@ public final class StoredCommands {
     if (stored.isEmpty()) {
       return false;
     }
-    boolean possible = SharedEffects.isShared(commandId) || stored.mayHoldCommand(commandId);
+    boolean possible = stored.mayHoldCommand(commandId);
     Command command = commands.get(commandId);
     if (command == null) {
       command = new Command();

@@ -2,11 +2,13 @@ package dev.semel.outbox.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.app.SharedEffects;
 import dev.semel.base.Invariant;
 import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.CommandId;
 import dev.semel.format.Range;
 import dev.semel.format.destination.SequenceSet;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.effect.RangeList;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -47,6 +50,9 @@ public final class StoredEffects {
   /** The survey of the newest effects starts with this many sequences. */
   private static final int FIRST_STEP = 1024;
 
+  /** Keeps {@link #sharedIds} within 512 KiB. */
+  private static final int SHARED_ID_MASK = (1 << 22) - 1;
+
   private final EffectReader reader;
   private final long inheritedThrough;
   private final long lastInheritedCommandId;
@@ -64,6 +70,9 @@ public final class StoredEffects {
 
   /** The fenced effects that were set aside with a doubt other than the one that a row implies. */
   private final Map<Doubt, Roaring64NavigableMap> doubts = new EnumMap<>(Doubt.class);
+
+  /** The low bits of the shared IDs that effects here have had since it was last empty. */
+  private final RoaringBitmap sharedIds = new RoaringBitmap();
 
   private boolean surveysNewest;
 
@@ -109,7 +118,19 @@ public final class StoredEffects {
   }
 
   /** Adds an effect that leaves memory, or that was unread. */
-  public void add(Place place, long sequence, long commandId, boolean hasHandler) {
+  public void add(Place place, long sequence, EffectRow row) {
+    if (place != Place.REFUSED && SharedEffects.include(row)) {
+      sharedIds.add((int) SharedEffects.idOf(row.appKey()) & SHARED_ID_MASK);
+    }
+    add(place, sequence, row.commandId(), row.intent().hasHandler());
+  }
+
+  /** Adds an unread effect that the index has named, and whose row stays unread. */
+  void addIndexed(long sequence, long commandId, boolean hasHandler) {
+    add(Place.INDEXED_EARLIER, sequence, commandId, hasHandler);
+  }
+
+  private void add(Place place, long sequence, long commandId, boolean hasHandler) {
     Invariant.check(!at(place).contains(sequence), "an effect is stored once");
     at(place).addLong(sequence);
     claim(sequence);
@@ -141,6 +162,9 @@ public final class StoredEffects {
     } else {
       at(place).removeLong(sequence);
       count(place, commandId, hasHandler, -1);
+      if (bySecond.isEmpty() && !sharedIds.isEmpty()) {
+        sharedIds.clear();
+      }
     }
     return place;
   }
@@ -195,7 +219,13 @@ public final class StoredEffects {
         scans.stream().flatMap(scan -> scan.get().effects().stream()).limit(limit).toList();
   }
 
+  /** It takes a {@linkplain SharedEffects#idOf shared ID} too, which any unread row may have. */
   boolean mayHoldCommand(long commandId) {
+    if (SharedEffects.isShared(commandId)) {
+      return sharedIds.contains((int) commandId & SHARED_ID_MASK)
+          || !isSurveyed()
+          || !at(Place.INDEXED_EARLIER).isEmpty();
+    }
     return bySecond.containsKey(CommandId.seconds(commandId))
         || (!isSurveyed() && commandId <= lastInheritedCommandId);
   }
