@@ -152,6 +152,43 @@ class StoringIsEmittingTest extends QueueFixture {
     assertThat(found).containsEntry("third", false);
   }
 
+  /** A pass parks its run, which then starts afresh. */
+  @Test
+  void theTimersOfAQueuesOutcomesShareOnePassOverTheKey() {
+    List<String> runs = new ArrayList<>();
+    onEvent =
+        (tx, outcome) -> {
+          runs.add(outcome.context());
+          tx.schedule("idle", Duration.ofDays(1), "later", 0);
+        };
+    group.newView();
+    app.run(tx -> IntStream.range(0, 30).forEach(i -> events.emit(tx, call("e" + i), "e" + i)));
+    pass(10);
+
+    assertThat(actions()).hasSize(30);
+    assertThat(runs).hasSizeLessThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 590, 700})
+  void aTimerFindsTheRecordsThatWereWrittenSinceThatPass(int secondsLater) {
+    onEvent = (tx, _) -> tx.schedule("idle", Duration.ofSeconds(800), "later", 0);
+    later = tx -> look(tx, "paper");
+    group.newView();
+    app.run(tx -> events.emit(tx, call("first")));
+    pass(secondsLater);
+
+    app.run(
+        tx -> {
+          writePaper(tx, "paper");
+          events.emit(tx, call(HEAD), HEAD);
+          events.emit(tx, call("second"));
+        });
+    pass(810);
+
+    assertThat(found).containsEntry("paper", true);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOldChainThatQueuesBehindANewerOneKeepsItsRecords(boolean failsOver) {

@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.api.ReservedNames;
 import dev.semel.app.ChainNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.TimerChange;
@@ -42,16 +43,23 @@ final class Pins {
   private final ExpiryWatermark watermark;
 
   /** The bucket that the run's timers need, or 0 if it schedules none. */
+  private final long timersBucket;
+
+  /** The same, or that of its key's {@linkplain PinnedKeys pass} if it writes and that is later. */
   private final long bucket;
+
+  private final PinnedKeys.@Nullable Pass pass;
 
   /** By record, for those whose pins matter to this run. */
   private final Map<RowRef, RowRef> pins = new LinkedHashMap<>();
 
-  private Pins(DecisionLog log, PendingState pending, ExpiryWatermark watermark, long bucket) {
+  private Pins(DecisionLog log, PendingState pending, ExpiryWatermark watermark, long timersBucket, long leastBucket, PinnedKeys.@Nullable Pass pass) {
     this.log = log;
     this.pending = pending;
     this.watermark = watermark;
-    this.bucket = bucket;
+    this.timersBucket = timersBucket;
+    this.pass = pass;
+    bucket = Math.max(timersBucket, leastBucket);
   }
 
   /** Finds the rows that a decision needs, and changes nothing yet. Null if there are none. */
@@ -60,15 +68,22 @@ final class Pins {
       GroupClock clock,
       PendingState pending,
       ExpiryWatermark watermark,
+      PinnedKeys pinnedKeys,
       long wallMillis,
       AppKey appKey,
       Decision<RowRef> decision,
       @Nullable EffectRow parent) {
     long latest = watermark.latestPinSeconds();
-    if (decision.timers().isEmpty() && latest <= clock.watermarkSeconds()) {
+    PinnedKeys.Pass pass = pinnedKeys.of(appKey, clock.seconds());
+    if (pass == null && decision.timers().isEmpty() && latest <= clock.watermarkSeconds()) {
       return null;
     }
-    Pins found = new Pins(log, pending, watermark, bucketOf(clock, wallMillis, decision.timers()));
+    long timersBucket = bucketOf(clock, wallMillis, decision.timers());
+    long leastBucket =
+        pass != null && decision.records().stream().anyMatch(it -> it.hasValue() && mayExpire(it.row().key))
+            ? pass.bucket
+            : 0;
+    Pins found = new Pins(log, pending, watermark, timersBucket, leastBucket, pass);
     for (Touched<RowRef> record : decision.records()) {
       Duration lifetime = record.lifetime();
       if ((found.bucket > 0 || (lifetime != null && clock.bucketFor(lifetime) < latest))
@@ -76,7 +91,7 @@ final class Pins {
         found.pins.put(record.row(), pending.find(appKey.pinOf(record.row().key)));
       }
     }
-    if (found.bucket > 0 && parent != null) {
+    if (timersBucket > 0 && parent != null) {
       for (byte[] key : KeptNames.of(parent).rowKeys(appKey)) {
         // A second look-up could start to fetch a row that this run is about to write.
         if (!found.pins.containsKey(pending.refOf(key))) {
@@ -88,6 +103,11 @@ final class Pins {
       }
     }
     return found.pins.isEmpty() ? null : found;
+  }
+
+  /** The libraries give their records no lifetime, and no chain keeps a history's line. */
+  private static boolean mayExpire(byte[] rowKey) {
+    return !ReservedNames.isBookkeeping(AppKey.nameOf(rowKey));
   }
 
   private static long bucketOf(
@@ -102,8 +122,12 @@ final class Pins {
     return latest;
   }
 
-  /** Whether it pins anything, for which the group must know the time. */
-  boolean addsAny() {
+  /** Whether it pins anything for a timer, for which the group must know the time. */
+  boolean isForTimers() {
+    return timersBucket > 0;
+  }
+
+  private boolean addsAny() {
     return bucket > 0;
   }
 
@@ -141,17 +165,19 @@ final class Pins {
     return bytes;
   }
 
+  /** Whether its timers need a later bucket than this, and than its key's last pass has given. */
   boolean outlast(long otherBucket) {
-    return bucket > otherBucket;
+    return timersBucket > Math.max(otherBucket, pass != null && pass.isDone ? pass.bucket : 0);
   }
 
   /**
    * Starts to pin all of a key's records, and returns a signal for when that has stopped. {@code
    * onDone} gets their bucket first, unless the log has run out of room.
    */
-  RowRef coverWholeKey(AppKey appKey, GroupClock clock, LongConsumer onDone) {
-    long until = clock.bucketFor(SLACK.plusSeconds(bucket - clock.seconds()));
-    WholeKey job = new WholeKey(appKey, until, onDone);
+  RowRef coverWholeKey(AppKey appKey, GroupClock clock, PinnedKeys pinnedKeys, LongConsumer onDone) {
+    long until = clock.bucketFor(SLACK.plusSeconds(timersBucket - clock.seconds()));
+    PinnedKeys.Pass own = pinnedKeys.begin(appKey, until, clock.seconds());
+    WholeKey job = new WholeKey(appKey, until, done -> { own.isDone = true; onDone.accept(done); });
     // The caller has yet to wait for the signal.
     RowRef start = pending.newSignal();
     pending.whenLoaded(start, List.of(), job, null);
@@ -180,17 +206,18 @@ final class Pins {
     @Override
     public void run() {
       while (log.hasRoom()) {
-        Pins some = new Pins(log, pending, watermark, until);
+        Pins some = new Pins(log, pending, watermark, until, 0, null);
         if (listed.isEmpty()) {
           RowListings.Listed page =
               pending.listings().records(appKey, "", after, NAMES_PER_LISTING);
           if (waitsFor(page.sources())) {
             return;
-          } else if (!listed.addAll(page.keys())) {
+          } else if (page.keys().isEmpty()) {
             onDone.accept(until);
             break;
           }
-          after = AppKey.nameOf(listed.getLast());
+          after = AppKey.nameOf(page.keys().getLast());
+          page.keys().stream().filter(Pins::mayExpire).forEach(listed::add);
         }
         listed.stream()
             .limit(RECORDS_AT_ONCE)

@@ -47,6 +47,7 @@ final class Runner {
   private final TimerWriter timers;
   private final DecisionWriter writer;
   private final Supplier<HandlerRun> newContext;
+  private final PinnedKeys pinnedKeys = new PinnedKeys();
 
   /**
    * The context for the next run. A run takes it away, and gives it back only by ending on this
@@ -190,6 +191,7 @@ final class Runner {
               clock,
               pending,
               outbox.watermark(),
+              pinnedKeys,
               timers.reachedMillis(),
               run.appKey(),
               decision,
@@ -201,7 +203,7 @@ final class Runner {
     }
     Restarts restarts = run.restarts();
     if (run.lackedTime()
-        || (pins != null && pins.addsAny() && timers.reachedMillis() == AgreedTime.UNKNOWN)) {
+        || (pins != null && pins.isForTimers() && timers.reachedMillis() == AgreedTime.UNKNOWN)) {
       return restarts.takeWaitForClocks()
           ? new Parked(timers.whenClocksAreRead())
           : new NotReady("the clocks of this group's nodes disagree");
@@ -224,7 +226,7 @@ final class Runner {
     } else if (pins != null
         && pins.outlast(restarts.wholeKeyBucket())
         && run.followsUnknownNames()) {
-      return new Parked(pins.coverWholeKey(run.appKey(), clock, restarts::onWholeKeyPinned));
+      return new Parked(pins.coverWholeKey(run.appKey(), clock, pinnedKeys, restarts::onWholeKeyPinned));
     } else if (end == null && !RecordCopies.fit(run, pins, log, clock)) {
       return new NotReady(DecisionAdmission.SHORT_OF_ROOM);
     }
