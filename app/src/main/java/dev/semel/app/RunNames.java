@@ -37,6 +37,19 @@ final class RunNames {
         || run.askOwner(() -> owner.isTaken(name));
   }
 
+  /** Whether a call waits in a sequence with this name, which {@link #wasEmitted} has denied. */
+  boolean isQueued(String name) {
+    boolean isQueued = OnceMarks.isQueued(run, name);
+    if (isQueued) {
+      run.askOwner(
+          () -> {
+            owner.onFoundQueued(name);
+            return name;
+          });
+    }
+    return isQueued;
+  }
+
   /**
    * Fails the run unless the call may have its name.
    *
@@ -44,7 +57,7 @@ final class RunNames {
    *     mark, unless it is from before marks, and would leave that behind.
    */
   void take(Effect call, String name, @Nullable RunOrigin origin) {
-    if (wasEmitted(name) || (origin == null && OnceMarks.isQueued(run, name))) {
+    if (wasEmitted(name) || (origin == null && isQueued(name))) {
       throw run.violated(OnceRules.secondEmission(name));
     } else if (origin == null || !name.equals(origin.name())) {
       changed.add(name);

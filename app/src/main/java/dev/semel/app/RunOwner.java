@@ -58,6 +58,9 @@ public interface RunOwner<R> {
     return true;
   }
 
+  /** The run has found that a name, which {@link #isTaken} has denied, waits in a sequence. */
+  default void onFoundQueued(String onceName) {}
+
   /** Whether an earlier run has emitted this name. */
   boolean isTaken(String onceName);
 

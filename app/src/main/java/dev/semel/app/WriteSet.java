@@ -313,7 +313,7 @@ public final class WriteSet<R> extends ConfinedRun
   public boolean hasEmitted(String onceName) {
     HandlerStack.requireSomeRoom();
     checkRunning();
-    return onceNames().wasEmitted(onceName) || (!isAtWorker && OnceMarks.isQueued(this, onceName));
+    return onceNames().wasEmitted(onceName) || (onceNames().isQueued(onceName) && !isAtWorker);
   }
 
   private RunNames onceNames() {

@@ -169,10 +169,24 @@ class NeededNamesTest extends OnceFixture implements Application {
     assertThat(marks()).isEqualTo("[]");
   }
 
-  @Test
-  void aFailedRunKeepsNoNameThatIsOnlyQueuedSoItsCallIsStillSent() {
+  @ParameterizedTest
+  @ValueSource(strings = {"refused", "throws", "stopped", "left behind"})
+  void aQueuedNameThatAFailedRunHasMetIsStillSentAndThenKept(String end) {
     queueBehindAnOpenCall();
-    group.ask(command(tx -> tx.emit(bareRefund(2))).asEvent());
+    group.ask(command(tx -> meetAndEnd(tx, end)).asEvent());
+    group.checkpoint();
+    group.newView();
+    drain();
+    outlastRetention();
+
+    assertThat(pay.actions).containsExactly("0", "1");
+    assertThat(isTakenByAnotherHandler()).isTrue();
+  }
+
+  @Test
+  void oneThatOnlyAFinalRefusalHasMetLapses() {
+    queueBehindAnOpenCall();
+    assertThat(emit(bareRefund(2))).isEqualTo(409);
     drain();
     outlastRetention();
 
@@ -180,9 +194,13 @@ class NeededNamesTest extends OnceFixture implements Application {
     assertThat(isTaken()).isFalse();
   }
 
-  @Test
-  void aPurgeFreesTheNameOfTheCallThatItErases() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurgeFreesTheNameOfTheCallThatItErases(boolean wasMet) {
     queueBehindAnOpenCall();
+    if (wasMet) {
+      group.ask(command(tx -> meetAndEnd(tx, "throws")).asEvent());
+    }
     app.run(Transaction::purge);
     group.checkpoint();
     group.runSeconds(10);

@@ -582,6 +582,11 @@ final class HandlerRun implements RunOwner<RowRef> {
   }
 
   @Override
+  public void onFoundQueued(String onceName) {
+    onceNames().onFoundQueued(onceName);
+  }
+
+  @Override
   public void admitShape(String destination, Shape shape) {
     DestinationQueue queue = requireNonNull(outbox.queue(destination));
     String whyNot = queue.declared().allowed().whyNot(destination, shape, /* asSent= */ false);

@@ -13,6 +13,7 @@ import dev.semel.outbox.DestinationQueue;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -40,6 +41,9 @@ final class OnceNames {
   /** The names that it has found taken, and that would lapse. */
   private final Set<OnceName> met = new LinkedHashSet<>();
 
+  /** The same for those that it has found queued. */
+  private final Set<OnceName> metQueued = new LinkedHashSet<>();
+
   OnceNames(
       PendingState pending,
       RunRows rows,
@@ -57,13 +61,20 @@ final class OnceNames {
     Found each = found.computeIfAbsent(text, this::find);
     if (each.name.equals(freed)) {
       return false;
-    } else if (rows.read(each.kept) != null) {
+    } else if (Arrays.equals(rows.read(each.kept), OnceName.value())) {
       return true;
     } else if (rows.read(each.taken) == null) {
       return false;
     }
     met.add(each.name);
     return true;
+  }
+
+  void onFoundQueued(String text) {
+    Found each = requireNonNull(found.get(text));
+    if (rows.read(each.kept) == null) {
+      metQueued.add(each.name);
+    }
   }
 
   private Found find(String text) {
@@ -80,6 +91,9 @@ final class OnceNames {
       String text, Fields<EffectField> own, DestinationQueue queue, long secret) {
     Found each = requireNonNull(found.get(text));
     pending.write(each.taken, OnceName.value(), Row.PERMANENT);
+    if (!each.name.equals(freed) && pending.read(each.kept) != null) {
+      keep(text);
+    }
     Fields<EffectField> fields = each.name.addTo(own);
     return queue.kind() == DestinationKind.IDEMPOTENCY_KEY
         ? each.name.addKeyTo(fields, secret, queue.name())
@@ -99,7 +113,7 @@ final class OnceNames {
         : row.with(EffectProgress.NAME_DROPPED);
   }
 
-  /** Keeps a name taken for good, in the open entry, because a stored effect watches it. */
+  /** Keeps a name taken for good, in the open entry, because something still needs it. */
   void keep(String text) {
     pending.write(requireNonNull(found.get(text)).kept, OnceName.value(), Row.PERMANENT);
   }
@@ -107,11 +121,15 @@ final class OnceNames {
   /**
    * Keeps for good the taken names that a run has met, which is to be tried again. Its retries may
    * go on for longer than a name lasts, and one of them would then emit the action again. A run
-   * that was left behind has lost its hold on its rows, so this finds them afresh.
+   * that was left behind has lost its hold on its rows, so this finds them afresh. A name that is
+   * only queued is kept from when its call takes it, since that call must still be sent.
    *
    * @param hasKeptRows false below level 13, where only a closed call's name can be kept
    */
   void keepMet(boolean hasKeptRows) {
+    if (hasKeptRows) {
+      metQueued.forEach(name -> pending.overwrite(name.keptRow(), OnceName.keptOnceTaken()));
+    }
     for (OnceName name : met) {
       if (hasKeptRows) {
         pending.overwrite(name.keptRow(), OnceName.value());

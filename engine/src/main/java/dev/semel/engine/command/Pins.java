@@ -53,7 +53,13 @@ final class Pins {
   /** By record, for those whose pins matter to this run. */
   private final Map<RowRef, RowRef> pins = new LinkedHashMap<>();
 
-  private Pins(DecisionLog log, PendingState pending, ExpiryWatermark watermark, long timersBucket, long leastBucket, PinnedKeys.@Nullable Pass pass) {
+  private Pins(
+      DecisionLog log,
+      PendingState pending,
+      ExpiryWatermark watermark,
+      long timersBucket,
+      long leastBucket,
+      PinnedKeys.@Nullable Pass pass) {
     this.log = log;
     this.pending = pending;
     this.watermark = watermark;
@@ -80,7 +86,9 @@ final class Pins {
     }
     long timersBucket = bucketOf(clock, wallMillis, decision.timers());
     long leastBucket =
-        pass != null && decision.records().stream().anyMatch(it -> it.hasValue() && mayExpire(it.row().key))
+        pass != null
+                && decision.records().stream()
+                    .anyMatch(it -> it.hasValue() && mayExpire(it.row().key))
             ? pass.bucket
             : 0;
     Pins found = new Pins(log, pending, watermark, timersBucket, leastBucket, pass);
@@ -174,10 +182,18 @@ final class Pins {
    * Starts to pin all of a key's records, and returns a signal for when that has stopped. {@code
    * onDone} gets their bucket first, unless the log has run out of room.
    */
-  RowRef coverWholeKey(AppKey appKey, GroupClock clock, PinnedKeys pinnedKeys, LongConsumer onDone) {
+  RowRef coverWholeKey(
+      AppKey appKey, GroupClock clock, PinnedKeys pinnedKeys, LongConsumer onDone) {
     long until = clock.bucketFor(SLACK.plusSeconds(timersBucket - clock.seconds()));
     PinnedKeys.Pass own = pinnedKeys.begin(appKey, until, clock.seconds());
-    WholeKey job = new WholeKey(appKey, until, done -> { own.isDone = true; onDone.accept(done); });
+    WholeKey job =
+        new WholeKey(
+            appKey,
+            until,
+            done -> {
+              own.isDone = true;
+              onDone.accept(done);
+            });
     // The caller has yet to wait for the signal.
     RowRef start = pending.newSignal();
     pending.whenLoaded(start, List.of(), job, null);

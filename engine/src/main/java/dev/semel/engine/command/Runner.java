@@ -226,7 +226,8 @@ final class Runner {
     } else if (pins != null
         && pins.outlast(restarts.wholeKeyBucket())
         && run.followsUnknownNames()) {
-      return new Parked(pins.coverWholeKey(run.appKey(), clock, pinnedKeys, restarts::onWholeKeyPinned));
+      return new Parked(
+          pins.coverWholeKey(run.appKey(), clock, pinnedKeys, restarts::onWholeKeyPinned));
     } else if (end == null && !RecordCopies.fit(run, pins, log, clock)) {
       return new NotReady(DecisionAdmission.SHORT_OF_ROOM);
     }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * An action that an application key emits once, as a hash of that key and the action's name. The
  * text is stored nowhere, so a purge has nothing to erase. What is hashed must never change.
  *
- * <p>A name has three rows, of which only the presence counts. {@link #takenRow} is permanent while
- * an effect holds the name, and gets a lifetime when that closes. {@link #keptRow} keeps it taken
- * for good, and only a withdrawal removes that. {@link #droppedRow} says that a history which a
- * restore dropped has emitted the name.
+ * <p>A name has three rows. {@link #takenRow} is permanent while an effect holds the name, and gets
+ * a lifetime when that closes. {@link #keptRow} keeps it taken for good, and only a withdrawal
+ * removes that. {@link #droppedRow} says that a history which a restore dropped has emitted the
+ * name.
  */
 public record OnceName(long high, long low) {
   private static final int TAKEN = 0;
@@ -42,9 +42,14 @@ public record OnceName(long high, long low) {
         : null;
   }
 
-  /** The value of each row. */
+  /** The value of each row, except as below. */
   public static byte[] value() {
     return new byte[] {1};
+  }
+
+  /** That of a {@link #keptRow} which keeps its name only once a call has taken it. */
+  public static byte[] keptOnceTaken() {
+    return new byte[] {2};
   }
 
   public byte[] takenRow() {
