@@ -48,6 +48,6 @@ The 4 MiB first had no bound on framing, which a handler could multiply with tin
 - In `testing/primary-cost/run` with the plain jar, on a shared machine, an order took 0.99, 0.99 and 0.99 of its time before, in three pairs. It logs the same 690 bytes. Without escape analysis it allocates 17,965 bytes in place of 17,924, and that pair's ratio was 1.05. The joined jar's was 0.96. The marketplace was not timed.
 - A key whose queue never empties keeps all its records. After 200 s with a retention of 10 s, such a key had all of its 200 records with a lifetime of 1 s, and another key of its group had 4. They went once the queue was empty.
 - `settled` may give 202 needlessly: a command that has stored waits for later commands' effects of its key too. A queued call's last close is noticed within 50 ms.
-- A timer that a sequence's handler or a saga's last handler sets pins each record of its key.
+- A timer that a sequence's handler or a saga's last handler sets pins each record of its key. [One pass serves a key for ten minutes](../../bugs/applications/sequence-with-a-timer-drains-in-square-time.md).
 - A worker's sequence sends each effect twice when its queue is idle, once to be checked.
 - While a group is at level 12, a stored message has no hops, so a loop through a sequence is not stopped. And `settled` does not wait for the follow-ons of another command's effect.

@@ -9,7 +9,7 @@ Status: in force.
 | Holder | Its fact | It ends |
 |---|---|---|
 | An open call | The name's row, as before | With a lifetime, when the call closes |
-| A run that has met the name and may be retried | A row that keeps the name for good, written at `Runner`'s one exit | Only by the call's withdrawal |
+| A run that has met the name and may be retried | A row that keeps the name for good, written at `Runner`'s one exit. For [a queued name](../../bugs/effects/name-met-while-queued-lapses.md) it counts only once a call has taken that. | Only by the call's withdrawal |
 | A call in a sequence | A mark, which is a record of its key. The name counts as taken. | At its turn, or by a purge |
 | An undo, or a follower in the built-in outbox | A count in the same mark, which blocks nothing. A name that is both emitted and watched is kept for good. | At its turn, by `commit`, or by a purge |
 
