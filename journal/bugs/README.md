@@ -88,6 +88,7 @@
 | [A schedule ran more often than its expression said](applications/schedule-runs-at-wrong-times.md) | fixed |
 | [A schedule ran one wall time twice, or dropped times that it owed](applications/schedule-runs-a-wall-time-twice.md) | fixed |
 | [A sequence lost its 33rd transfer](applications/queued-message-inherits-hops.md) | fixed |
+| [A sequence whose handler set a timer drained in square time](applications/sequence-with-a-timer-drains-in-square-time.md) | fixed |
 | [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
@@ -169,6 +170,7 @@
 | [`semel key show` kept a purged key's timers and refusals for a while](applications/key-show-keeps-a-purged-keys-timer-and-refusals.md) | fixed |
 | [`semel send` never got past purged keys](applications/send-never-gets-past-purged-keys.md) | fixed |
 | [`semel send` ran on a key with an unseen character](applications/send-runs-on-a-key-with-an-unseen-character.md) | fixed |
+| [`settled` waited for a pass over another destination's backlog](applications/settled-waits-for-a-pass-over-the-backlog.md) | fixed |
 | [A jar that renamed a setting was deployed with its default](applications/renamed-setting-is-deployed-with-its-default.md) | obsolete |
 | [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | obsolete |
 | [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | obsolete |
@@ -328,6 +330,7 @@
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
 | [A node's restart let two equal repeats pass](effects/restart-lets-equal-repeats-pass.md) | fixed |
+| [A once name lapsed although a failed run had met it in a queue](effects/name-met-while-queued-lapses.md) | fixed |
 | [A once name lapsed while something still needed it](effects/once-name-lapses-while-it-is-needed.md) | fixed |
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
 | [A paid call read as refused after all disks were put back](effects/paid-call-is-refused-after-snapshots.md) | fixed |

@@ -42,6 +42,7 @@
 | [Trying loans, lists and cold reads](checks/trying-loans-lists-and-cold-reads.md) | latest |
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |
 | [Trying rights, lists and the libraries for flows from outside](checks/trying-rights-lists-and-flows.md) | latest |
+| [Trying stored effects and their names](checks/trying-stored-effects-and-names.md) | latest |
 | [Trying the filter of new keys, lazy blocks and the new turn](checks/trying-the-filter-and-the-turn.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [Trying the new path of an order from outside](checks/trying-the-path-of-an-order.md) | latest |
