@@ -22,6 +22,11 @@ final class ConnectionShare {
     return held < free.getAndUpdate(it -> held < it ? it - 1 : it);
   }
 
+  /** Whether a pool holds more than it could take now, since others have taken theirs. */
+  boolean isExceededBy(int held) {
+    return held - 1 > free.get();
+  }
+
   void giveBack(int count) {
     free.addAndGet(count);
   }

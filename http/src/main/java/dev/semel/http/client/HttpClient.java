@@ -460,6 +460,10 @@ public final class HttpClient implements AutoCloseable {
         connecting.remove(connection);
         slowToConnect.remove(connection);
         addresses.onOpened();
+      } else if (!options.http2 && share.isExceededBy(further)) {
+        // A pool with a backlog never goes idle, and would keep this from those that came later.
+        connection.close(Kind.CLOSED, "other pools need their share of the connections");
+        return;
       }
       candidates.add(connection);
       requestDispatch();

@@ -67,4 +67,50 @@ class ConnectionShareTest {
     }
     assertThat(mostOpen.get()).isLessThanOrEqualTo(SHARE + POOLS);
   }
+
+  @Test
+  void poolsThatCameFirstAndStayBusyLeaveALaterOneItsPart() throws Exception {
+    AtomicInteger openOfLate = new AtomicInteger();
+    CompletableFuture<Void> lateHasItsPart = new CompletableFuture<>();
+    HttpServer server =
+        HttpServer.start(
+            loops,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new ServerOptions(),
+            (request, out) -> {
+              if (!request.target().equals("/late")) {
+                Runnable answer = () -> out.respond(HttpResponse.text(200, ""));
+                var unused = out.loop().schedule(answer, 20, TimeUnit.MILLISECONDS);
+              } else if (openOfLate.incrementAndGet() == 8) {
+                lateHasItsPart.complete(null);
+              }
+            });
+    URI url = URI.create("http://127.0.0.1:" + server.address().getPort());
+    ConnectionShare share = new ConnectionShare(64);
+    ClientOptions options = new ClientOptions().http2(false);
+    for (int pool = 0; pool < 5; pool++) {
+      HttpClient client = new HttpClient(loops.next(), url, options, share);
+      // Each pool has taken what it may before the next one begins.
+      List<CompletableFuture<HttpResponse>> first = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        first.add(sendForEver(client));
+      }
+      first.get(0).get(60, SECONDS);
+    }
+
+    HttpClient late = new HttpClient(loops.next(), url, options, share);
+    for (int i = 0; i < 8; i++) {
+      var unused = late.send(HttpRequest.get("/late", new Headers()), 60_000);
+    }
+
+    assertThat(lateHasItsPart).succeedsWithin(30, SECONDS);
+  }
+
+  /** Returns the first answer. */
+  private static CompletableFuture<HttpResponse> sendForEver(HttpClient client) {
+    CompletableFuture<HttpResponse> answer =
+        client.send(HttpRequest.get("/", new Headers()), 60_000);
+    var unused = answer.thenApply(first -> sendForEver(client));
+    return answer;
+  }
 }
