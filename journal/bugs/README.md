@@ -563,6 +563,7 @@
 | [One long URL stopped a node's forwarding](network/long-url-locks-out-forwarding.md) | fixed |
 | [One long key failed other users' calls](network/long-key-stalls-the-client.md) | fixed |
 | [Short deadlines locked the Java client out of a healthy node](network/short-deadlines-lock-out-the-client.md) | fixed |
+| [Slow providers kept the connections that a sound one needed](network/slow-providers-starve-a-sound-one.md) | fixed |
 | [Slow providers used up the file descriptors](network/slow-providers-use-up-the-descriptors.md) | fixed |
 | [Stream resets and unfinished heads cost a client nothing](network/resets-and-unfinished-heads-are-free.md) | fixed |
 | [TLS close_notify was ignored](network/tls-close-is-not-heard.md) | fixed |

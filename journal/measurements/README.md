@@ -44,6 +44,7 @@
 | [Trying rights, lists and the libraries for flows from outside](checks/trying-rights-lists-and-flows.md) | latest |
 | [Trying stored effects and their names](checks/trying-stored-effects-and-names.md) | latest |
 | [Trying the filter of new keys, lazy blocks and the new turn](checks/trying-the-filter-and-the-turn.md) | latest |
+| [Trying the floods' fixes, the presets and the tools from outside](checks/trying-floods-presets-and-tools.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [Trying the new path of an order from outside](checks/trying-the-path-of-an-order.md) | latest |
 | [Trying the presets, TLS files, webhook routes and clients' first choice](checks/trying-presets-and-edges.md) | latest |
