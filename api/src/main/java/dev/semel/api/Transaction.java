@@ -40,6 +40,10 @@ public interface Transaction extends Records {
    * and a timer keeps those of the run that scheduled it. A timer's records stay until it is due
    * and up to half its delay longer, even if it is unscheduled. If it is late, they stay until it
    * fires.
+   *
+   * <p>A timer's command hands its records on to its own timers and outcome handlers. But a timer
+   * whose command has already fired on the way keeps only what was used since then, so a timer that
+   * repeats itself lets records expire.
    */
   default void keep(String name) {
     get(name, byte[].class);

@@ -1,14 +1,43 @@
 package dev.semel.app;
 
 import dev.semel.api.ReservedNames;
+import dev.semel.api.Transaction;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Which records a chain keeps where libraries take part, on a primary and in the test kit. */
 public final class ChainNames {
+  /** With a timer's command, names no record, and says that this command has fired on the way. */
+  private static final String FIRED = "~fired/";
+
   private ChainNames() {}
+
+  /**
+   * Has a timer's run keep what its timer has kept, if it leaves anything waiting. Call it when the
+   * command has returned. A command that fires again hands on nothing from before, since a flow
+   * that repeats itself would otherwise keep its records for good. See
+   * journal/decisions/storage/records-through-timers.md.
+   */
+  public static void handOn(
+      Transaction run, Decision<?> decision, String command, Supplier<List<String>> keptByTimer) {
+    if (decision.purges() || !leadsOn(decision, command)) {
+      return;
+    }
+    List<String> names = keptByTimer.get();
+    if (!names.contains(FIRED + command)) {
+      names.stream().filter(it -> !ReservedNames.isBookkeeping(it)).forEach(run::keep);
+    }
+    run.keep(FIRED + command);
+  }
+
+  private static boolean leadsOn(Decision<?> decision, String command) {
+    return decision.effects().stream().anyMatch(it -> it.intent().hasHandler())
+        || decision.timers().stream()
+            .anyMatch(it -> it.schedules() && !it.command().equals(command));
+  }
 
   /**
    * Whether nothing says which records the runs before this effect have used. A stored effect has

@@ -7,6 +7,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.ReservedNames;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.ChainNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Gathering;
 import dev.semel.app.GivenOutcome;
@@ -217,7 +218,13 @@ public final class Sandbox {
       Run run = start(timer.key(), timer.change.input(), command.destinations());
       run.transaction.handlesTimer();
       run.timersCommand = timer.command();
-      apply(timer.key(), Chain.begin(0), decide(run, command::run));
+      Function<Transaction, Object> handler =
+          tx -> {
+            Object reply = command.run(tx);
+            ChainNames.handOn(tx, run.decision, timer.command(), timer::rememberedNames);
+            return reply;
+          };
+      apply(timer.key(), Chain.begin(0), decide(run, handler));
     } catch (Refusal refusal) {
       // As on a node, a refusal changes nothing and uses the timer up, unless it is a library's.
       if (ReservedNames.isOfLibrary(timer.command())) {
@@ -356,6 +363,7 @@ public final class Sandbox {
         store.set(record.row(), record.value(), record.lifetime());
       }
     }
+    Chain chain = before.after(handlers.appKey(key), used);
     Set<Store.Name> timersNames = before.namesWith(used);
     if (before.areNamesUnknown()) {
       store.namesOf(key).forEach(name -> timersNames.add(new Store.Name(key, name)));
@@ -366,7 +374,7 @@ public final class Sandbox {
       Instant due = Instant.ofEpochMilli(dueMillis[i]);
       timers.compute(
           change.row(),
-          (_, _) -> change.schedules() ? new Timer(key, due, change, timersNames) : null);
+          (_, _) -> change.schedules() ? new Timer(key, due, change, timersNames, chain) : null);
     }
     open.stream()
         .filter(
@@ -375,7 +383,6 @@ public final class Sandbox {
                     && call.name().filter(decision.cancelled()::contains).isPresent())
         .forEach(Call::cancel);
     decisions++;
-    Chain chain = before.after(handlers.appKey(key), used);
     for (Decision.Emitted effect : decision.effects()) {
       Chain own = effect.origin() == null ? chain : Chain.ofStored(effect.origin());
       open.add(new Call(this, key, effect, own, decisions));

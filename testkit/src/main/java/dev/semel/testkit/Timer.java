@@ -3,6 +3,7 @@ package dev.semel.testkit;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.app.json.ValueJson;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 
 /** A timer that a handler has scheduled, and that has not fired. */
@@ -11,12 +12,20 @@ public final class Timer {
   private final Instant due;
   final TimerChange<Store.Name> change;
   final Set<Store.Name> kept;
+  private final Chain chain;
 
-  Timer(String key, Instant due, TimerChange<Store.Name> change, Set<Store.Name> kept) {
+  Timer(
+      String key, Instant due, TimerChange<Store.Name> change, Set<Store.Name> kept, Chain chain) {
     this.key = key;
     this.due = due;
     this.change = change;
     this.kept = kept;
+    this.chain = chain;
+  }
+
+  /** Those that a node would have stored with it: none, if its chain had too many. */
+  List<String> rememberedNames() {
+    return chain.names().stream().map(Store.Name::record).toList();
   }
 
   public String key() {

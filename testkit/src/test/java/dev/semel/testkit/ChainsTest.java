@@ -53,6 +53,28 @@ class ChainsTest {
             return 0;
           });
       registry.outcome("held", (tx, _) -> tx.schedule("later", Duration.ofDays(1), "pass", 100));
+      registry.command(
+          "store",
+          Integer.class,
+          (tx, reminders) -> {
+            tx.put("number", 7, Duration.ofMinutes(1));
+            tx.schedule("next", Duration.ofHours(1), "remind", reminders);
+            return 0;
+          });
+      registry.internal(
+          "remind",
+          Integer.class,
+          (tx, left) -> {
+            tx.schedule("next", Duration.ofHours(1), left > 1 ? "remind" : "copy", left - 1);
+            return 0;
+          });
+      registry.internal(
+          "copy",
+          Integer.class,
+          (tx, _) -> {
+            tx.put("copy", tx.get("number", Integer.class).orElse(0));
+            return 0;
+          });
       registry.query(
           "get",
           (records, query) -> records.get(query.getOrDefault("name", ""), Integer.class).orElse(0));
@@ -78,6 +100,15 @@ class ChainsTest {
     semel.settle(Call::succeed);
     assertThat(read("few", "number")).isEqualTo(7);
     assertThat(read("many", "number")).isZero();
+  }
+
+  @Test
+  void aTimerHandsItsRecordsOnUnlessItRepeatsItself() {
+    semel.command("once", "store", 1);
+    semel.command("often", "store", 3);
+    semel.advance(Duration.ofDays(1));
+    assertThat(read("once", "copy")).isEqualTo(7);
+    assertThat(read("often", "copy")).isZero();
   }
 
   @Test

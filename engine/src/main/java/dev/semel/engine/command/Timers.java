@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.semel.api.Refusal;
 import dev.semel.api.ReservedNames;
 import dev.semel.api.Transaction;
+import dev.semel.app.ChainNames;
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.base.Backoff;
@@ -15,6 +16,7 @@ import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.RowKey;
+import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.format.timer.TimerId;
@@ -246,6 +248,7 @@ public final class Timers {
     private final StoredTimer timer;
     private Restarts restarts = new Restarts();
     private Handlers.@Nullable Command<?> declared;
+    private @Nullable Decision<RowRef> decided;
     private boolean hasPlace;
     private boolean isParked;
 
@@ -273,6 +276,7 @@ public final class Timers {
         return;
       }
       HandlerRun run = runner.begin(appKey, timer.input(), declared.destinations(), restarts);
+      decided = run.decision();
       run.fires(timers.restartMillis(timer, row.due()));
       run.followsTiming(timer.fields().number(StoredTimer.Field.BY_TIMING) != 0);
       long twinMillis = timers.twinMillis(timer, row.due());
@@ -282,7 +286,13 @@ public final class Timers {
 
     @Override
     public Object apply(Transaction transaction) {
-      return requireNonNull(declared).run(transaction);
+      Object reply = requireNonNull(declared).run(transaction);
+      ChainNames.handOn(transaction, requireNonNull(decided), timer.command(), this::keptNames);
+      return reply;
+    }
+
+    private List<String> keptNames() {
+      return new KeptNames(timer.fields().bytes(StoredTimer.Field.KEPT)).recordNames();
     }
 
     @Override
