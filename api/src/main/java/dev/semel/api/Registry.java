@@ -4,6 +4,23 @@ import java.util.Set;
 
 /** Where an application declares its handlers. A name is used once for each kind of handler. */
 public interface Registry {
+  /** What {@link #internal} declares. Whoever binds its input calls {@link #admit} first. */
+  record Internal<I>(String name, CommandHandler<I> handler) implements CommandHandler<I> {
+    /** Refuses a client's run. */
+    public void admit(Transaction tx) {
+      if (tx.cause() == Cause.CLIENT) {
+        throw Refusal.notFound(
+            name + " is an internal command, which only timers, messages and webhooks run");
+      }
+    }
+
+    @Override
+    public Object handle(Transaction tx, I input) {
+      admit(tx);
+      return handler.handle(tx, input);
+    }
+  }
+
   /**
    * Serves {@code POST /v1/apps/{app}/{key}/{name}}.
    *
@@ -28,17 +45,7 @@ public interface Registry {
    */
   default <I> void internal(
       String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
-    String why = name + " is an internal command, which only timers, messages and webhooks run";
-    command(
-        name,
-        input,
-        destinations,
-        (tx, given) -> {
-          if (tx.cause() == Cause.CLIENT) {
-            throw Refusal.notFound(why);
-          }
-          return handler.handle(tx, given);
-        });
+    command(name, input, destinations, new Internal<>(name, handler));
   }
 
   /** As the other {@code internal}, for one that leads to no destination. */

@@ -98,16 +98,22 @@ public final class Tracking {
     @Override
     public <I> void command(
         String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
-      registry.command(
-          name,
-          input,
-          destinations,
-          (tx, given) -> {
-            TrackedRun run = new TrackedRun(tx, history, lists);
-            Object reply = handler.handle(run, given);
-            run.end(name, null);
-            return reply;
-          });
+      registry.command(name, input, destinations, tracked(name, handler));
+    }
+
+    @Override
+    public <I> void internal(
+        String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+      registry.internal(name, input, destinations, tracked(name, handler));
+    }
+
+    private <I> CommandHandler<I> tracked(String name, CommandHandler<I> handler) {
+      return (tx, given) -> {
+        TrackedRun run = new TrackedRun(tx, history, lists);
+        Object reply = handler.handle(run, given);
+        run.end(name, null);
+        return reply;
+      };
     }
 
     @Override

@@ -149,6 +149,9 @@ public final class Handlers {
 
   /** Binds a command's input, and gives it to its handler. */
   public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
+    if (handler instanceof Registry.Internal<I> internal) {
+      internal.admit(transaction);
+    }
     if (transaction.eventId().isPresent()) {
       return handler.handle(transaction, ValueJson.readEvent(transaction.rawInput(), input));
     }

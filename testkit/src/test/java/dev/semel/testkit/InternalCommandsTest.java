@@ -9,10 +9,13 @@ import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
+import dev.semel.api.Tracking;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InternalCommandsTest implements Application {
   private final List<Cause> causes = new ArrayList<>();
@@ -33,7 +36,18 @@ class InternalCommandsTest implements Application {
           return causes.add(tx.cause());
         });
     registry.internal("take", Integer.class, (tx, _) -> causes.add(tx.cause()));
+    new Tracking()
+        .history(Duration.ofDays(1))
+        .on(registry)
+        .internal("count", Integer.class, (_, count) -> count);
     registry.outcome("taken", (tx, _) -> causes.add(tx.cause()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "count"})
+  void aClientGets404WhateverItsInput(String command) {
+    assertThatThrownBy(() -> new Sandbox(this).command("tea", command, "no number"))
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.status()).isEqualTo(404));
   }
 
   @Test
