@@ -6,6 +6,6 @@ An outside check by a model found it. A provider quoted the request's credential
 
 **Cause.** Only an effect's bodies passed through the mask.
 
-**Fix.** `Operations` also masks an effect's detail, and the history's records in every page that it lists. The stored lines are unchanged, so the feed, which needs `export`, still has them whole.
+**Fix.** `Operations` also masks an effect's detail, and the history's records in every page that it lists. The stored lines are unchanged, and [the feed masks them too](feed-exports-a-credential.md).
 
 **Test.** `ShownSecretsTest`.

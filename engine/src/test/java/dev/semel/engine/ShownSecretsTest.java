@@ -10,9 +10,11 @@ import dev.semel.api.Settings;
 import dev.semel.api.Tracking;
 import dev.semel.format.AppKey;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,24 @@ class ShownSecretsTest implements Application {
         group.ask(new GroupRequest.ListRecords(AppKey.of("shop", "ann"), "", null, 100));
 
     assertThat(((GroupReply.RecordList) reply).records())
+        .map(it -> new String(it.value(), UTF_8))
+        .anyMatch(it -> it.contains("not ***"))
+        .noneMatch(it -> it.contains(SECRET));
+  }
+
+  @Test
+  void theFeedHidesIt() {
+    call();
+    List<RecordReport> exported = new ArrayList<>();
+    String cursor = "";
+    for (int pages = 0; pages < 6; pages++) {
+      var page = (GroupReply.Changes) group.ask(new GroupRequest.ReadChanges("", cursor));
+      exported.addAll(page.records());
+      cursor = page.cursor();
+      group.checkpoint();
+    }
+
+    assertThat(exported)
         .map(it -> new String(it.value(), UTF_8))
         .anyMatch(it -> it.contains("not ***"))
         .noneMatch(it -> it.contains(SECRET));

@@ -79,7 +79,12 @@ public final class Feed {
     FeedCursor.Codec codec = new FeedCursor.Codec(group, log.secret(), primaryLog, request.app());
     boolean mayCopy = ports.nanos() - nextCopyNanos >= 0;
     FeedPage page =
-        new FeedPage(store, request.app(), log.clockZeroMillis(clock.millis()), mayCopy);
+        new FeedPage(
+            store,
+            request.app(),
+            log.clockZeroMillis(clock.millis()),
+            mayCopy,
+            ports.sender().secretMask());
     if (request.cursor().isEmpty()) {
       ports.background(page::begin, _ -> then.accept(reply(page, true, codec)));
       return;

@@ -15,6 +15,7 @@ import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +48,13 @@ final class FeedPage {
   private final boolean mayCopy;
   private final byte[] prefix;
   private final long clockZeroMillis;
+  private final UnaryOperator<byte[]> mask;
   private long bytes;
 
   /** An empty {@code app} stands for all. */
-  FeedPage(Rows store, String app, long clockZeroMillis, boolean mayCopy) {
+  FeedPage(
+      Rows store, String app, long clockZeroMillis, boolean mayCopy, UnaryOperator<byte[]> mask) {
+    this.mask = mask;
     this.store = store;
     this.mayCopy = mayCopy;
     this.clockZeroMillis = clockZeroMillis;
@@ -142,7 +146,7 @@ final class FeedPage {
   }
 
   private void add(long op, Change change) {
-    records.add(RecordReport.of(op, change, clockZeroMillis));
+    records.add(RecordReport.of(op, change, clockZeroMillis).masked(mask));
     bytes +=
         LINE_BYTES + change.key().length + (change.value() == null ? 0 : change.value().length);
   }

@@ -1,12 +1,10 @@
 package dev.semel.engine.operator;
 
-import dev.semel.api.ReservedNames;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.MessageOperations;
 import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerOperations;
-import dev.semel.format.AppKey;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
@@ -317,26 +315,21 @@ public final class Operations {
         });
   }
 
-  /** A history's lines quote services' answers. Other records are as the application wrote them. */
   private void maskHistory(GroupReply reply, Consumer<GroupReply> then) {
     if (!(reply instanceof GroupReply.RecordList(List<RecordReport> page, boolean more))
-        || page.stream().noneMatch(Operations::isHistory)) {
+        || page.stream().noneMatch(RecordReport::isOfHistory)) {
       then.accept(reply);
       return;
     }
     UnaryOperator<byte[]> mask = ports.sender().secretMask();
     Consumer<GroupReply> answer = onceRead(then);
     ports.background(
-        () -> page.stream().map(it -> isHistory(it) ? it.masked(mask) : it).toList(),
+        () -> page.stream().map(it -> it.masked(mask)).toList(),
         masked -> {
           if (!log.isStopped()) {
             answer.accept(new GroupReply.RecordList(masked, more));
           }
         });
-  }
-
-  private static boolean isHistory(RecordReport record) {
-    return AppKey.nameOf(record.rowKey()).startsWith(ReservedNames.HISTORY);
   }
 
   /** Takes the result of a read of the store, and passes it on once the view is confirmed. */

@@ -1,5 +1,7 @@
 package dev.semel.primary.report;
 
+import dev.semel.api.ReservedNames;
+import dev.semel.format.AppKey;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import java.util.function.UnaryOperator;
@@ -19,8 +21,15 @@ public record RecordReport(long op, byte[] rowKey, byte @Nullable [] value, long
         op, row.key(), row.value(), expires ? clockZeroMillis + 1000 * row.bucket() : 0);
   }
 
-  /** Passes the value through a function that hides secrets. */
+  /** Such a line quotes services' answers. Other records are as the application wrote them. */
+  public boolean isOfHistory() {
+    return AppKey.nameOf(rowKey).startsWith(ReservedNames.HISTORY);
+  }
+
+  /** Passes a history's line through a function that hides secrets. */
   public RecordReport masked(UnaryOperator<byte[]> mask) {
-    return value == null ? this : new RecordReport(op, rowKey, mask.apply(value), expiresMillis);
+    return value == null || !isOfHistory()
+        ? this
+        : new RecordReport(op, rowKey, mask.apply(value), expiresMillis);
   }
 }
