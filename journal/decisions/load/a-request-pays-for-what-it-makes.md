@@ -14,7 +14,7 @@ The server counted a request's head and body against its connection. Floods show
 
 The same call pays for the decoded text of a long target and for a forwarded copy. A direct request with a target of up to 256 characters makes no such call.
 
-The server writes a request off two minutes after its connection has closed. So a listing or a page of the feed that has waited 30 s for its turn gets 429. The queue of the deployment routes, which need `deploy` or a node's token, has no such limit.
+The server writes a request off two minutes after its connection has closed. So a listing or a page of the feed that has waited 30 s for its turn gets 429. The queue of the deployment routes, which need `deploy` or a node's token, is [bounded by count](../../bugs/load/deployment-routes-queue-without-limit.md).
 
 ## Audit lines
 

@@ -16,6 +16,7 @@ import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 
 /**
  * The HTTP routes for jars and deployments. Nodes only read them, so a node's token deploys
@@ -26,6 +27,13 @@ public final class DeploymentRoutes {
     void handle(RouteRequest request, Responder out) throws IOException;
   }
 
+  /**
+   * The keeper's loop may wait long for a disk or the archive. The server stops counting a request
+   * some time after its caller has left, so only this many may wait for that loop.
+   */
+  static final int MOST_WAITING = 64;
+
+  private final Semaphore places = new Semaphore(MOST_WAITING);
   private final DeploymentKeeper keeper;
   private final JarStore store;
   private final MapKeeper maps;
@@ -85,19 +93,24 @@ public final class DeploymentRoutes {
   }
 
   private Router.Handler onLoop(Blocking handler) {
-    return (request, out) ->
-        keeper.execute(
-            () -> {
-              try {
-                handler.handle(request, out);
-              } catch (Problem.Raised problem) {
-                out.respond(problem.response());
-              } catch (IllegalArgumentException e) {
-                out.respond(Problem.MALFORMED.response(String.valueOf(e.getMessage())));
-              } catch (IOException e) {
-                out.respond(Problem.INTERNAL.response(String.valueOf(e.getMessage())));
-              }
-            });
+    return (request, out) -> {
+      if (!places.tryAcquire()) {
+        throw Problem.OVERLOADED.raise("too many requests for deployments wait at this node");
+      }
+      keeper.execute(
+          () -> {
+            places.release();
+            try {
+              handler.handle(request, out);
+            } catch (Problem.Raised problem) {
+              out.respond(problem.response());
+            } catch (IllegalArgumentException e) {
+              out.respond(Problem.MALFORMED.response(String.valueOf(e.getMessage())));
+            } catch (IOException e) {
+              out.respond(Problem.INTERNAL.response(String.valueOf(e.getMessage())));
+            }
+          });
+    };
   }
 
   private ClusterMap map() {

@@ -13,21 +13,29 @@ import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
 import dev.semel.format.JarSettings;
 import dev.semel.host.port.Loop;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
+import dev.semel.http.server.Responder;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.api.Router;
+import dev.semel.server.api.Tokens;
 import dev.semel.server.apps.Applications;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
 import dev.semel.storage.ChecksummedFile;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,9 +65,11 @@ class DeploymentKeeperTest {
 
   /** Runs what is due at once, and nothing later. */
   private static final class Idle implements Loop, MapKeeper.Owner {
+    Consumer<Runnable> executor = Runnable::run;
+
     @Override
     public void execute(Runnable task) {
-      task.run();
+      executor.accept(task);
     }
 
     @Override
@@ -79,8 +89,10 @@ class DeploymentKeeperTest {
 
   private final Applications loader = new Applications(_ -> {});
   private final EventLoopGroup loops = Transport.loops("calls", 1);
+  private final Idle idle = new Idle();
   private NodeApplications applications;
   private List<Jar> jars;
+  private NodeJars store;
   private MapKeeper maps;
   private FileAgreement agreement;
 
@@ -110,6 +122,39 @@ class DeploymentKeeperTest {
     assertThat(start("fee = 30").warnings()).isEmpty();
     assertThat(start("").warnings()).isEmpty();
     assertThat(fee()).isEqualTo(30);
+  }
+
+  @Test
+  void onlySoManyRequestsWaitForABusyKeeper() throws IOException {
+    Router router = new Router(Tokens.NONE);
+    new DeploymentRoutes(start(""), store, maps).addTo(router);
+    List<Runnable> waiting = new ArrayList<>();
+    idle.executor = waiting::add;
+    List<Integer> statuses = new ArrayList<>();
+    Responder out =
+        new Responder() {
+          @Override
+          public void respond(HttpResponse response) {
+            statuses.add(response.status());
+          }
+
+          @Override
+          public EventLoop loop() {
+            return loops.next();
+          }
+        };
+    HttpRequest download = HttpRequest.get(DeploymentCalls.JARS + "0".repeat(64), new Headers());
+
+    for (int round = 0; round < 2; round++) {
+      for (int i = 0; i <= DeploymentRoutes.MOST_WAITING; i++) {
+        router.handle(download, out);
+      }
+      assertThat(statuses).containsExactly(429);
+      waiting.forEach(Runnable::run);
+      assertThat(statuses).filteredOn(it -> it == 404).hasSize(DeploymentRoutes.MOST_WAITING);
+      waiting.clear();
+      statuses.clear();
+    }
   }
 
   @Test
@@ -241,9 +286,8 @@ class DeploymentKeeperTest {
                 + settings);
     ClusterFile file = ClusterFile.read(config);
     applications = new NodeApplications(List.of(), Map.of(), Set.of());
-    NodeJars store = new NodeJars(folder, loader, applications, config, _ -> {});
+    store = new NodeJars(folder, loader, applications, config, _ -> {});
     store.start(file, false, () -> false);
-    Idle idle = new Idle();
     Random random = new Random(1);
     OperatorClient calls = new OperatorClient(loops.next(), null, () -> null);
     maps = new MapKeeper(file.node(1), file.nodes(), calls, idle, random, idle);
