@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** [One history holds one log](../../decisions/restore/one-history-one-log.md) now. But archives of earlier releases may hold such branches. So when a checkpoint has an ID that the ledger knows from another command, the ledger lists the first call as open, and follows the second by itself. Nonces would not do, since fenced calls have none. With that change alone the seed is clean at b3d71c79.
 
-**What is left in such an archive.** Two branches may give an ID to commands with the same command ID too. And a call of the second branch is not listed if the first had closed its ID, or if no checkpoint of its own follows.
+**[What is left](findings-omit-a-second-branchs-calls.md) in such an archive.** Two branches may give an ID to commands with the same command ID too. And a call of the second branch is not listed if the first had closed its ID, or if no checkpoint of its own follows.
 
 **Test.** `RepeatedRestoresTest.twoBranchesCallsWithOneIdAreListedApart`.

@@ -18,6 +18,6 @@ Each primary then replaces its borrowing checkpoint at once, at the same op if n
 | **It reads new parts, and old ones again in turn; and the cluster replaces them at once** | Chosen. It costs a follower its groups' checkpoints, which are at most as large as their log, and four old parts a round. |
 | The follower deletes a damaged part, so that the live cluster uploads it again | Not done: nothing deletes on the strength of a read. It says so in its output. |
 
-**Left.** A part can decay between its last reading and its replacement. If the new site is lost in that window too, the group cannot be restored to its end, and the restore is refused: no call is repeated. Any object of any archive has that risk, since a running cluster checks only that its parts exist.
+**[Left](borrowed-part-decays-before-it-is-replaced.md).** A part can decay between its last reading and its replacement. If the new site is lost in that window too, the group cannot be restored to its end, and the restore is refused: no call is repeated. Any object of any archive has that risk, since a running cluster checks only that its parts exist.
 
 **Tests.** Three in `FollowerTest`, from `aRestoreLendsOnlyThePartsThatItHasRead` on; `RestoreScriptsTest.borrowedPartsAreReplacedUnaskedAndNoGroupCountsAsAttachedBefore`. The simulator's `Standby` checks each note against what the follower has read. Mistakes 88e to 88g.

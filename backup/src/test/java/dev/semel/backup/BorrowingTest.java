@@ -25,6 +25,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checkpoints of one group, whose sealed files are words, in three histories of one line. */
 class BorrowingTest {
@@ -67,6 +68,17 @@ class BorrowingTest {
   @Test
   void aPartThatTheAncestorHasLostIsUploaded() throws IOException {
     objects.objects().keySet().removeIf(name -> name.contains("/parts/"));
+    upload(SECOND, List.of(FIRST), "old", "kept");
+
+    assertThat(latestOf(SECOND)).containsExactly("old", "kept");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: borrowed-part-decays-before-it-is-replaced")
+  void soIsOneThatHasDecayedSinceItWasRead() throws IOException {
+    objects.objects().entrySet().stream()
+        .filter(it -> it.getKey().contains("/parts/"))
+        .forEach(it -> it.getValue()[20] ^= 1);
     upload(SECOND, List.of(FIRST), "old", "kept");
 
     assertThat(latestOf(SECOND)).containsExactly("old", "kept");

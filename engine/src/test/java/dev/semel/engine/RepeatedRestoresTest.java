@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore may send, given all that other histories have done. */
 class RepeatedRestoresTest extends RestoreFixture {
@@ -171,12 +172,33 @@ class RepeatedRestoresTest extends RestoreFixture {
   @Test
   void twoBranchesCallsWithOneIdAreListedApart() {
     start(DestinationKind.FENCED);
+    List<Finding> findings = restoreFromTwoBranches(/* hasFirstClosed= */ false);
+
+    assertThat(pay.actions).containsExactly("0", "2");
+    assertThat(findings)
+        .map(it -> describe(it) + (it.fate() == null ? " closed" : " open"))
+        .containsExactly("2 DROPPED 1 open", "2 DROPPED 2 closed");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: findings-omit-a-second-branchs-calls")
+  void soAreTheyIfTheFirstHadClosed() {
+    start(DestinationKind.AT_MOST_ONCE);
+    List<Finding> findings = restoreFromTwoBranches(/* hasFirstClosed= */ true);
+
+    assertThat(pay.actions).containsExactly("0", "1", "2");
+    assertThat(findings).map(it -> describe(it)).contains("2 DROPPED 1", "2 DROPPED 2");
+  }
+
+  private List<Finding> restoreFromTwoBranches(boolean hasFirstClosed) {
     app.run(tx -> tx.emit(call(0)));
     group.runSeconds(5);
     long before = moment();
     int sharedOps = group.commit;
-    pay.down = true;
+    pay.down = !hasFirstClosed;
     app.run(tx -> tx.emit(call(1)));
+    group.runSeconds(hasFirstClosed ? 1 : 0);
+    pay.down = true;
     List<Entry> archived = new ArrayList<>(log());
     int gapAfter = archived.size();
     group.commit = sharedOps;
@@ -187,17 +209,11 @@ class RepeatedRestoresTest extends RestoreFixture {
     group.runSeconds(40);
     archived.addAll(log().subList(gapAfter, group.commit));
 
-    List<Finding> findings =
-        new TestRestore(group, archived)
-            .at(before)
-            .withGap(gapAfter, checkpointed.size())
-            .bridgedBy(checkpointed)
-            .run();
-
-    assertThat(pay.actions).containsExactly("0", "2");
-    assertThat(findings)
-        .map(it -> describe(it) + (it.fate() == null ? " closed" : " open"))
-        .containsExactly("2 DROPPED 1 open", "2 DROPPED 2 closed");
+    return new TestRestore(group, archived)
+        .at(before)
+        .withGap(gapAfter, checkpointed.size())
+        .bridgedBy(checkpointed)
+        .run();
   }
 
   @Test
