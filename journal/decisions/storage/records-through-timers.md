@@ -1,5 +1,7 @@
 # Which records a timer hands on
 
+Status: in force.
+
 **Problem.** [A record expired between two timers](../../bugs/applications/record-expires-between-two-timers.md). But a key with a schedule or a poll always has a timer, and its users expect its records to expire.
 
 The two wishes meet in a timer that repeats itself. Take two polls whose first hundred runs are alike and never read a card. One reads it in its next run, and the other never ends. No rule can keep the first card and let the second expire, so a line must be drawn.
