@@ -7,7 +7,9 @@
 | Page | Status |
 |---|---|
 | [A broken join's handlers share one run's limits](applications/broken-join-shares-one-runs-limits.md) | open |
+| [A frozen worker holds up other applications](applications/frozen-worker-holds-up-other-applications.md) | open |
 | [A join's undos can outgrow its one run](applications/joined-undos-outgrow-an-entry.md) | open |
+| [A listing gets 429 while its worker is down](applications/listing-gets-429-while-the-worker-is-down.md) | open |
 | [A primary with a wrong clock and a cut link keeps a deadline waiting](applications/primary-with-a-wrong-clock-keeps-its-group.md) | open |
 | [A removed application's flows keep their outcomes](applications/removed-applications-outcomes-stay.md) | open |
 | [A waiting timer's command runs at every tick](applications/deferred-timer-runs-every-tick.md) | open |
@@ -17,6 +19,7 @@
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
 | [Events that no route takes can fill the webhooks' port](applications/unrouted-events-fill-the-port.md) | open |
 | [Nodes that refuse their jars do not see a dropped handler](applications/refused-jars-hide-a-dropped-handler.md) | open |
+| [Stuck messages delay a sound one's retry](applications/stuck-messages-delay-a-sound-ones-retry.md) | open |
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
 | [A TypeScript undo got a copy of its item](applications/undo-gets-a-copy-of-its-item.md) | fixed |
@@ -25,6 +28,7 @@
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A cancellation forgot an early delivery](applications/cancel-forgets-an-early-delivery.md) | fixed |
 | [A changed schedule applied to times that had passed](applications/changed-schedule-applies-to-the-past.md) | fixed |
+| [A client reached an internal command's input check](applications/client-reaches-an-internal-input-check.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
 | [A command that only queued shared its keys with an earlier run](applications/queued-command-shares-its-key.md) | fixed |
@@ -73,6 +77,7 @@
 | [A queued call was in another run's line of history](applications/queued-call-is-in-another-runs-line.md) | fixed |
 | [A queued effect's handler did not find its records](applications/queued-effect-loses-its-records.md) | fixed |
 | [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
+| [A record expired between two timers](applications/record-expires-between-two-timers.md) | fixed |
 | [A refusal that its handler had heard was kept for an operator](applications/handled-refusal-is-kept-after-its-purge.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A refused message left a list wrong for good](applications/refused-message-leaves-a-list-wrong.md) | fixed |
@@ -461,6 +466,7 @@
 | [Requests for a token ignored `Retry-After`](effects/token-requests-ignore-retry-after.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |
+| [The feed exported a destination's credential](effects/feed-exports-a-credential.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
 | [The manual's refunds missed the events that undo them](effects/manuals-refunds-miss-their-reversals.md) | fixed |
 | [Tracing rewrote a call's own header](effects/tracing-rewrites-a-calls-own-header.md) | fixed |
@@ -524,6 +530,7 @@
 | [Listings at a node that lost its majority waited 30 s](load/listings-are-refused-late.md) | fixed |
 | [Many look-ups of keys at once exhausted a primary's heap](load/key-lookups-exhaust-the-heap.md) | fixed |
 | [Refused look-ups stopped a node](load/refused-look-ups-stop-a-node.md) | fixed |
+| [Requests for deployments queued without limit](load/deployment-routes-queue-without-limit.md) | fixed |
 | [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | fixed |
 
 ## Network
@@ -651,8 +658,10 @@
 
 | Page | Status |
 |---|---|
+| [A borrowed part can decay before it is replaced](restore/borrowed-part-decays-before-it-is-replaced.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
+| [The findings omit calls of an archive's second branch](restore/findings-omit-a-second-branchs-calls.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | accepted |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
@@ -861,6 +870,7 @@
 |---|---|
 | [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
 | [A node halts if its files are deleted under it](storage/deleted-file-halts-its-node.md) | open |
+| [Reads hang on full disks while a call is retried](storage/reads-hang-on-full-disks-while-a-call-is-retried.md) | open |
 | [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
 | [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |

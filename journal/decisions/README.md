@@ -242,6 +242,7 @@
 | [One index for a primary's rows](storage/rows-in-memory.md) | in force |
 | [Reads of old orders from a cold disk](storage/cold-reads.md) | in force |
 | [What grows with a store](storage/large-stores.md) | in force |
+| [Which records a timer hands on](storage/records-through-timers.md) | in force |
 | [Even checkpoints, which yield to the log](storage/even-checkpoints.md) | partly replaced |
 | [Expiry without deletes](storage/expiry.md) | partly replaced |
 | [Freeing a log that 64 groups share](storage/checkpoint-rounds.md) | partly replaced |
