@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** A plan took a group's end from its latest checkpoint and the streams' marks. A follower that started again also gave up a group whose first checkpoint it could not read.
 
-**Fix.** With `--incomplete`, such a group ends where the marks do, and only a standby that reaches that op and hash can restore it. It cannot count as complete: the checkpoint may have bridged a gap and let calls go, and the damaged object looks the same either way. A follower goes on with its rows, since hashes show any gap.
+**Fix.** With `--incomplete`, such a group ends where the marks do, and only a standby that reaches that op and hash can restore it. It does not count as complete: a checkpoint that the standby never read may have bridged a gap and let calls go, and the damaged object looks the same either way. [That is stricter than it need be](../../measurements/checks/trying-take-overs.md#a-damaged-description) for one that it has read. A follower goes on with its rows, since hashes show any gap.
 
 **Test.** `FollowerTest.aStandbyNeedsNoDescriptionOfItsOnlyCheckpoint`.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The comparison with the folder passed over a history of which the plan reads nothing. That is right for one that the plan has gone beyond, and not for one that the archive lacks.
 
-**Fix.** A plan that counts as complete must have the followed history among its ancestors.
+**Fix.** A plan that counts as complete must descend from the followed history, [even if that has expired](standby-of-an-expired-history-is-refused.md).
 
 **Test.** `FollowerTest.aStandbyOfAHistoryThatTheArchiveHasLostStopsTheTakeOver`.

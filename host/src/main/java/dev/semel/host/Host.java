@@ -348,7 +348,7 @@ public final class Host implements AutoCloseable {
   /** See {@link Drain#renew}. A node with no archive has nothing to drain into. */
   public Drain.Progress drain() {
     return archiver == null
-        ? new Drain.Progress(cluster.groupCount(), List.of(), false)
+        ? new Drain.Progress(cluster.groupCount(), List.of(), false, 0)
         : archiver.drain.renew();
   }
 

@@ -31,7 +31,7 @@ class DrainProofTest {
 
   @Test
   void aFormerPrimarysWordDoesNotCountWhileItsSuccessorUploads() {
-    var answers = Map.of(1, drained(0, 1), 2, new Progress(2, List.of(), true));
+    var answers = Map.of(1, drained(0, 1), 2, new Progress(2, List.of(), true, 0));
     assertThat(List.of(round(0, answers), round(1, answers))).containsOnly(false);
   }
 
@@ -50,6 +50,6 @@ class DrainProofTest {
   }
 
   private static Progress drained(Integer... groups) {
-    return new Progress(2, List.of(groups), false);
+    return new Progress(2, List.of(groups), false, 0);
   }
 }

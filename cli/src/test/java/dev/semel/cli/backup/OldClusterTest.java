@@ -31,6 +31,7 @@ class OldClusterTest {
   private final EventLoopGroup loops = Transport.loops("old-node", 1);
   private final Semaphore requests = new Semaphore(0);
   private volatile boolean isCutOff;
+  private volatile byte[] answer = DRAINED;
   private HttpServer node;
 
   @TempDir Path folder;
@@ -43,7 +44,7 @@ class OldClusterTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new ServerOptions(),
             (_, responder) -> {
-              responder.respond(HttpResponse.json(isCutOff ? 502 : 200, DRAINED));
+              responder.respond(HttpResponse.json(isCutOff ? 502 : 200, answer));
               requests.release();
             });
   }
@@ -85,6 +86,17 @@ class OldClusterTest {
       awaitRounds();
 
       assertThat(drain.doubt()).contains("did not confirm");
+    }
+  }
+
+  @Test
+  void aRestartThatFailsNoRoundUndoesTheProof() throws Exception {
+    try (Planner.Draining drain = drain()) {
+      answer = "{\"groups\": 1, \"drained\": [0], \"sinceNanos\": 7}".getBytes(UTF_8);
+      awaitRounds();
+
+      assertThat(drain.doubt()).contains("did not confirm");
+      assertThat(drain.shutOut()).contains("did not confirm");
     }
   }
 

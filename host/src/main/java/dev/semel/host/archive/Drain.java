@@ -23,8 +23,10 @@ public final class Drain {
    * @param groups how many the cluster has
    * @param drained those led here of which the archive has every acknowledged command
    * @param uploading whether others have been on their way there since the last request
+   * @param sinceNanos when the node began to refuse commands, by its own clock. It changes with a
+   *     restart or a lapse. Nodes of earlier releases give 0.
    */
-  public record Progress(int groups, List<Integer> drained, boolean uploading) {}
+  public record Progress(int groups, List<Integer> drained, boolean uploading, long sinceNanos) {}
 
   private final int groups;
   private final LongSupplier nanoTime;
@@ -35,6 +37,7 @@ public final class Drain {
   private Set<Integer> led = Set.of();
 
   private boolean uploading;
+  private long sinceNanos;
   private long renewedNanos;
   private int count;
   private volatile int number;
@@ -50,11 +53,13 @@ public final class Drain {
     renewedNanos = nanoTime.getAsLong();
     if (number == 0) {
       drained.clear();
+      sinceNanos = renewedNanos;
       number = ++count;
     }
     // Another primary may have acknowledged more since this node last led a group.
     Progress progress =
-        new Progress(groups, drained.stream().filter(led::contains).toList(), uploading);
+        new Progress(
+            groups, drained.stream().filter(led::contains).toList(), uploading, sinceNanos);
     uploading = false;
     return progress;
   }

@@ -74,7 +74,7 @@ public final class FolderStandby {
       }
       String followed = folder.followedHistory();
       List<Step> line = HistoryLines.lineOf(archive, url, wanted);
-      if (followed != null && !isInLine(followed, line)) {
+      if (followed != null && !HistoryLines.leadsTo(archive, followed, line.getLast().history())) {
         throw new IllegalArgumentException(
             "%s follows cluster %s, which %s does not hold; check [backup], or empty the folder"
                 .formatted(root, followed, url));
@@ -106,13 +106,6 @@ public final class FolderStandby {
         }
       }
     }
-  }
-
-  /** A history that has expired is still its successor's ancestor. */
-  private boolean isInLine(String history, List<Step> line) {
-    Step last = line.getLast();
-    return last.history().equals(history)
-        || (last.plan() != null && last.plan().map().ancestors().contains(history));
   }
 
   /** Returns the history that has replaced this one. */
@@ -160,12 +153,7 @@ public final class FolderStandby {
 
   /** Null while another cluster's take-over may yet be given up, and start from this history. */
   private @Nullable Step successorOf(String history) throws IOException {
-    Step last = new Step(history, null);
-    for (RestorePlan plan;
-        (plan = RestorePlan.find(archive.vault(), RestorePlan.successorOf(last.history())))
-            != null; ) {
-      last = new Step(plan.map().cluster(), plan);
-    }
+    Step last = HistoryLines.lineFrom(archive, history).getLast();
     if (last.plan() == null || isForThisNode(last)) {
       return last.plan() == null ? null : last;
     }

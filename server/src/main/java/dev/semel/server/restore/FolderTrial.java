@@ -40,7 +40,7 @@ record FolderTrial(Archive archive, DataFolder folder, int node, Consumer<String
   void checkStandby(RestorePlan plan) throws IOException {
     String followed = folder.followedHistory();
     if (followed != null) {
-      plan.checkStandby(followed, storedCheckpoints());
+      plan.checkStandby(archive, followed, storedCheckpoints());
     }
   }
 

@@ -111,22 +111,31 @@ public final class HistoryLines {
     }
   }
 
-  /** The histories of the cluster that is asked for, oldest first. */
+  /** A history and its successors. Plans outlast histories, so any of those may have expired. */
+  static List<Step> lineFrom(Archive archive, String first) throws IOException {
+    List<Step> line = new ArrayList<>(List.of(new Step(first, null)));
+    for (RestorePlan plan;
+        (plan = RestorePlan.find(archive.vault(), RestorePlan.successorOf(line.getLast().history)))
+            != null; ) {
+      line.add(new Step(plan.map().cluster(), plan));
+    }
+    return line;
+  }
+
+  /** Whether a history is this one, or take-overs have led from it to this one. */
+  static boolean leadsTo(Archive archive, String first, String later) throws IOException {
+    return lineFrom(archive, first).stream().anyMatch(it -> it.history.equals(later));
+  }
+
+  /** The unexpired histories of the cluster that is asked for, oldest first. */
   static List<Step> lineOf(Archive archive, String url, @Nullable String wanted)
       throws IOException {
     List<String> histories = archive.id() == 0 ? List.of() : archive.histories();
     List<List<Step>> lines = new ArrayList<>();
     List<String> successors = new ArrayList<>();
     for (String first : histories) {
-      List<Step> line = new ArrayList<>(List.of(new Step(first, null)));
-      for (RestorePlan plan;
-          (plan =
-                  RestorePlan.find(
-                      archive.vault(), RestorePlan.successorOf(line.getLast().history)))
-              != null; ) {
-        line.add(new Step(plan.map().cluster(), plan));
-        successors.add(plan.map().cluster());
-      }
+      List<Step> line = lineFrom(archive, first);
+      line.stream().skip(1).map(Step::history).forEach(successors::add);
       lines.add(line);
     }
     lines.removeIf(

@@ -260,10 +260,9 @@ public final class Planner {
    * cluster that its node has joined since.
    */
   void checkNotLeftBehind(String followed, int node) throws IOException {
-    Step last = HistoryLines.lineOf(archive, url, request.history()).getLast();
+    Step last = HistoryLines.lineFrom(archive, followed).getLast();
     RestorePlan plan = last.plan();
     if (plan != null
-        && !last.history().equals(followed)
         && request.nodes().stream()
             .anyMatch(it -> it.id() == node && plan.request().nodes().contains(it))
         && !hasPlaceFor(plan, node, archive, plans)) {

@@ -1,5 +1,6 @@
 package dev.semel.server.restore;
 
+import dev.semel.backup.layout.Archive;
 import dev.semel.backup.read.LogPoint;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     may build another state from it.
  * @param map the new cluster's first. Its name is the history's.
  * @param parent the history that was the latest when this one was planned
- * @param place {@link dev.semel.backup.layout.Archive#placeAt where} the archive was then
+ * @param place {@link Archive#placeAt where} the archive was then
  * @param whyIncomplete why the archive may lack something that has acted, or null
  * @param unconfirmed why the old cluster may have acknowledged commands that the archive lacks, or
  *     null
@@ -163,8 +164,11 @@ public record RestorePlan(
   }
 
   /** A standby reads only the archive, so one that has more shows that objects were lost. */
-  void checkStandby(String followed, Map<Integer, Checkpoint> stored) throws BadArchive {
-    if (allComplete() && !map.ancestors().contains(followed)) {
+  void checkStandby(Archive archive, String followed, Map<Integer, Checkpoint> stored)
+      throws IOException {
+    if (allComplete()
+        && !followed.equals(map.cluster())
+        && !HistoryLines.leadsTo(archive, followed, parent)) {
       throw new BadArchive(
           "this standby has followed history %s, which is not among the archive's histories of this cluster, %s; check [backup], or put its newest objects back and add --afresh, or add --incomplete --afresh"
               .formatted(followed, map.ancestors()));

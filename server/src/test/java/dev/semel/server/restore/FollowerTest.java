@@ -66,7 +66,7 @@ class FollowerTest {
   private final MemoryStore objects = new MemoryStore();
   private final List<String> read = new CopyOnWriteArrayList<>();
   private final Archive archive = new Archive(new Vault(watched(), new ArchiveKey("k".repeat(32))));
-  private final ArchivedHistory history = archive.history(HISTORY);
+  private ArchivedHistory history = archive.history(HISTORY);
   private StoreFolder old;
   private StreamWriter stream;
 
@@ -79,6 +79,10 @@ class FollowerTest {
   void found() throws Exception {
     old = StoreFolder.open(folder.resolve("old"), BlockStore.Settings.DEFAULT, false);
     archive.create(new SplittableRandom(1));
+    beginHistory();
+  }
+
+  private void beginHistory() throws IOException {
     stream = new StreamWriter(history, 1);
     history.publish(new Description(archive.placeAt("here"), 2, Map.of(), Map.of(), Map.of()), 0);
     for (int group = 0; group < 2; group++) {
@@ -194,6 +198,53 @@ class FollowerTest {
     assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND))
         .hasMessageContaining("no longer needed");
     assertThat(live.isSealed()).isFalse();
+  }
+
+  @Test
+  void aStandbyOfAHistoryThatHasExpiredTakesOverFromItsSuccessor() throws Exception {
+    follow(1);
+    replaceAndExpire(
+        new NodeEntry(1, new Address("b", 1), new Address("b", 2), "", NodeEntry.State.ACTIVE));
+
+    FolderRestore.Result result = takeOver(null, Trust.AS_FOUND);
+
+    assertThat(result.source()).isEqualTo(history.name());
+    assertThat(result.whyIncomplete()).isNull();
+  }
+
+  @Test
+  void aStandbyIsStillLeftBehindOnceItsHistoryHasExpired() throws Exception {
+    follow(1);
+    replaceAndExpire(NODES.getFirst());
+
+    assertThatThrownBy(() -> takeOver(null, Trust.AS_FOUND))
+        .hasMessageContaining("no longer needed");
+    assertThat(history.isSealed()).isFalse();
+  }
+
+  @Test
+  void aFollowerThatBeganAfterItsSitesPlanTakesItsPlaceInIt() throws Exception {
+    RestorePlan plan =
+        planner(null, Trust.AS_FOUND).planFor(1, false, START, new SplittableRandom(2));
+    try (DataFolder data = DataFolder.open(folder.resolve("standby"))) {
+      Folders.replace(data.unfinishedRestore(), new byte[0]);
+      data.setFollowedHistory(plan.map().cluster());
+    }
+
+    assertThat(takeOver(null, Trust.AS_FOUND).history()).isEqualTo(plan.map().cluster());
+  }
+
+  /** This node takes over from another folder, and serves until the first history has expired. */
+  private void replaceAndExpire(NodeEntry node) throws IOException {
+    RestoreRequest request =
+        new RestoreRequest(List.of(node), true, null, null, Trust.AS_FOUND, true, 60, null);
+    RestorePlan plan =
+        new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of())
+            .planFor(1, false, START, new SplittableRandom(2));
+    history = archive.history(plan.map().cluster());
+    beginHistory();
+    archive.standby(HISTORY).forget();
+    archive.history(HISTORY).expire();
   }
 
   @ParameterizedTest
