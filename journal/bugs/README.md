@@ -732,6 +732,7 @@
 | [A release forgot to ask for the address check](restore/release-forgets-the-address-check.md) | fixed |
 | [A release without receivers booked twice when the receiver came back](restore/release-without-receivers-books-twice.md) | fixed |
 | [A repeat takes the answer of a dropped call with its `once` name](restore/repeat-takes-a-dropped-names-answer.md) | fixed |
+| [A restart between two rounds left the drain's proof standing](restore/restart-between-two-rounds-keeps-the-proof.md) | fixed |
 | [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
 | [A restore applied one branch's entries to another's checkpoint](restore/restore-joins-two-branches.md) | fixed |
@@ -824,6 +825,7 @@
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
 | [The retry of a dropped command got 422](restore/dropped-command-gets-422.md) | fixed |
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
+| [The standby of an expired history was refused](restore/standby-of-an-expired-history-is-refused.md) | fixed |
 | [Two fail-overs after a restore blocked its release](restore/fail-overs-block-a-release.md) | fixed |
 | [Two restores of a restored cluster chose the same view](restore/two-restores-of-a-restored-cluster-share-a-view.md) | fixed |
 | [`--history` dropped a later history](restore/history-option-drops-a-later-history.md) | fixed |

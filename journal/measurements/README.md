@@ -43,6 +43,7 @@
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |
 | [Trying rights, lists and the libraries for flows from outside](checks/trying-rights-lists-and-flows.md) | latest |
 | [Trying stored effects and their names](checks/trying-stored-effects-and-names.md) | latest |
+| [Trying take-overs and the bucket's proof](checks/trying-take-overs.md) | latest |
 | [Trying the filter of new keys, lazy blocks and the new turn](checks/trying-the-filter-and-the-turn.md) | latest |
 | [Trying the floods' fixes, the presets and the tools from outside](checks/trying-floods-presets-and-tools.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
