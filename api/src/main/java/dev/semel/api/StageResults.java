@@ -1,6 +1,7 @@
 package dev.semel.api;
 
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What has ended each state of a key's workflow: its input, a wait's value, or an answer. */
@@ -51,10 +52,10 @@ final class StageResults {
   }
 
   /** Makes an undo, which sees this success as its stage's answer. */
-  <T> Effect undo(Transaction tx, String state, Outcome success, Workflow.Action<T> undo, T item) {
+  Effect undo(String state, Outcome success, Supplier<Effect> undo) {
     undone.set(new Undone(state, success));
     try {
-      return undo.of(tx, item);
+      return undo.get();
     } finally {
       undone.remove();
     }

@@ -237,7 +237,7 @@ public final class Workflow<I> {
               int place = placeOf(success, failure(tx).filter(it -> it.stage.equals(state)));
               T item = items.at(tx, inputOf(tx), progressIn(tx, state).items(), place);
               results.putAnswer(tx, state, place, success);
-              return results.undo(tx, state, success, undo, item);
+              return results.undo(state, success, () -> undo.of(tx, item));
             },
             (tx, refusal) -> undo(tx, state));
     Saga.Steps join = saga.join(state, (tx, successes) -> pass(tx, state));

@@ -56,9 +56,12 @@ public final class ChainNames {
 
   /** Those that an open effect keeps, for its own chain and for any that waits behind it. */
   public static KeptNames keptBy(EffectRow effect) {
-    return ReservedNames.mayHoldUpOthers(effect.intent().handler())
-        ? KeptNames.WHOLE_KEY
-        : KeptNames.of(effect);
+    return mayHoldUpOthers(effect) ? KeptNames.WHOLE_KEY : KeptNames.of(effect);
+  }
+
+  /** Whether a stored effect of its key may wait for this one. */
+  public static boolean mayHoldUpOthers(EffectRow effect) {
+    return ReservedNames.mayHoldUpOthers(effect.intent().handler());
   }
 
   /**

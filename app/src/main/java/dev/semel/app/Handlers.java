@@ -274,7 +274,7 @@ public final class Handlers {
   }
 
   private static void raiseLimitIfLibrary(Transaction transaction, Intent effect) {
-    if (ReservedNames.isOfLibrary(effect.handler()) && transaction instanceof WriteSet<?> run) {
+    if (ReservedNames.isOfLibrary(effect.handler()) && transaction instanceof ConfinedRun run) {
       run.finishesAcceptedWork();
     }
   }

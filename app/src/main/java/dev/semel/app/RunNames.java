@@ -3,6 +3,7 @@ package dev.semel.app;
 import dev.semel.api.Effect;
 import dev.semel.api.OnceMarks;
 import dev.semel.api.ReservedNames;
+import dev.semel.api.Transaction;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/effects/a-name-lasts-while-it-is-needed.md.
  */
 final class RunNames {
-  private final WriteSet<?> run;
+  private final ConfinedRun run;
+  private final Transaction tx;
   private final RunOwner<?> owner;
   private final Decision<?> decision;
   private final Set<String> asked = new HashSet<>();
@@ -21,8 +23,9 @@ final class RunNames {
   /** Those that may be both emitted and watched by the end of the run. */
   private final Set<String> changed = new LinkedHashSet<>();
 
-  RunNames(WriteSet<?> run, RunOwner<?> owner, Decision<?> decision) {
+  RunNames(ConfinedRun run, Transaction tx, RunOwner<?> owner, Decision<?> decision) {
     this.run = run;
+    this.tx = tx;
     this.owner = owner;
     this.decision = decision;
   }
@@ -39,7 +42,7 @@ final class RunNames {
 
   /** Whether a call waits in a sequence with this name, which {@link #wasEmitted} has denied. */
   boolean isQueued(String name) {
-    boolean isQueued = OnceMarks.isQueued(run, name);
+    boolean isQueued = OnceMarks.isQueued(tx, name);
     if (isQueued) {
       run.askOwner(
           () -> {
@@ -62,7 +65,7 @@ final class RunNames {
     } else if (origin == null || !name.equals(origin.name())) {
       changed.add(name);
       if (origin != null && ReservedNames.isOfSequence(call.handler())) {
-        OnceMarks.dequeue(run, name);
+        OnceMarks.dequeue(tx, name);
       }
     }
   }
@@ -76,7 +79,7 @@ final class RunNames {
   /** Call it once the handler has returned. */
   void keepWatched() {
     for (String name : changed) {
-      if (OnceMarks.isWatched(run, name) && wasEmitted(name)) {
+      if (OnceMarks.isWatched(tx, name) && wasEmitted(name)) {
         decision.keptNames.add(name);
       }
     }

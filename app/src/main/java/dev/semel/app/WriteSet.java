@@ -318,7 +318,7 @@ public final class WriteSet<R> extends ConfinedRun
 
   private RunNames onceNames() {
     if (onceNames == null) {
-      onceNames = new RunNames(this, owner, decision);
+      onceNames = new RunNames(this, this, owner, decision);
     }
     return onceNames;
   }

@@ -1,12 +1,12 @@
 package dev.semel.engine.command;
 
-import dev.semel.app.SharedEffects;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.format.AppKey;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.SharedEffects;
 import dev.semel.primary.state.ViewFailures;
 import dev.semel.primary.state.Waiter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -1,7 +1,6 @@
 package dev.semel.engine.message;
 
 import dev.semel.app.ChainNames;
-import dev.semel.app.SharedEffects;
 import dev.semel.base.Invariant;
 import dev.semel.format.CommandId;
 import dev.semel.format.SystemTable;
@@ -15,6 +14,7 @@ import dev.semel.primary.expiry.Waiting;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.SharedEffects;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;

@@ -334,6 +334,10 @@ public final class HttpClient implements AutoCloseable {
     return false;
   }
 
+  private boolean holdsMoreThanItsShare() {
+    return !options.http2 && share.isExceededBy(further);
+  }
+
   private void releaseFurther() {
     int needed = Math.max(0, connections.size() - 1);
     share.giveBack(further - needed);
@@ -460,7 +464,7 @@ public final class HttpClient implements AutoCloseable {
         connecting.remove(connection);
         slowToConnect.remove(connection);
         addresses.onOpened();
-      } else if (!options.http2 && share.isExceededBy(further)) {
+      } else if (holdsMoreThanItsShare()) {
         // A pool with a backlog never goes idle, and would keep this from those that came later.
         connection.close(Kind.CLOSED, "other pools need their share of the connections");
         return;

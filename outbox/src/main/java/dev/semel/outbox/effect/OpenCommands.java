@@ -1,7 +1,7 @@
 package dev.semel.outbox.effect;
 
-import dev.semel.app.SharedEffects;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.primary.state.SharedEffects;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package dev.semel.outbox.schedule;
 
-import dev.semel.app.SharedEffects;
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
 import dev.semel.outbox.schedule.EffectReader.Selection;
+import dev.semel.primary.state.SharedEffects;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -2,7 +2,6 @@ package dev.semel.outbox.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.app.SharedEffects;
 import dev.semel.base.Invariant;
 import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.CommandId;
@@ -13,6 +12,7 @@ import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.effect.RangeList;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
 import dev.semel.outbox.schedule.EffectReader.Selection;
+import dev.semel.primary.state.SharedEffects;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.semel.server.restore;
 
 import dev.semel.backup.layout.Archive;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.server.data.DataFolder;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Folders;
@@ -40,7 +41,14 @@ record FolderTrial(Archive archive, DataFolder folder, int node, Consumer<String
   void checkStandby(RestorePlan plan) throws IOException {
     String followed = folder.followedHistory();
     if (followed != null) {
-      plan.checkStandby(archive, followed, storedCheckpoints());
+      if (plan.allComplete()
+          && !followed.equals(plan.map().cluster())
+          && !HistoryLines.leadsTo(archive, followed, plan.parent())) {
+        throw new BadArchive(
+            "this standby has followed history %s, which is not among the archive's histories of this cluster, %s; check [backup], or put its newest objects back and add --afresh, or add --incomplete --afresh"
+                .formatted(followed, plan.map().ancestors()));
+      }
+      plan.checkStandby(followed, storedCheckpoints());
     }
   }
 

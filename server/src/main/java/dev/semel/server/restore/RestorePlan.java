@@ -164,15 +164,7 @@ public record RestorePlan(
   }
 
   /** A standby reads only the archive, so one that has more shows that objects were lost. */
-  void checkStandby(Archive archive, String followed, Map<Integer, Checkpoint> stored)
-      throws IOException {
-    if (allComplete()
-        && !followed.equals(map.cluster())
-        && !HistoryLines.leadsTo(archive, followed, parent)) {
-      throw new BadArchive(
-          "this standby has followed history %s, which is not among the archive's histories of this cluster, %s; check [backup], or put its newest objects back and add --afresh, or add --incomplete --afresh"
-              .formatted(followed, map.ancestors()));
-    }
+  void checkStandby(String followed, Map<Integer, Checkpoint> stored) throws IOException {
     for (Map.Entry<Integer, Checkpoint> has : stored.entrySet()) {
       if (has.getKey() < groups.size() && has.getValue().hash() != 0) {
         groups.get(has.getKey()).checkRead(has.getKey(), followed, has.getValue().op());

@@ -1,6 +1,6 @@
-package dev.semel.app;
+package dev.semel.primary.state;
 
-import dev.semel.api.ReservedNames;
+import dev.semel.app.ChainNames;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
@@ -15,8 +15,7 @@ public final class SharedEffects {
   private SharedEffects() {}
 
   public static boolean include(EffectRow effect) {
-    return ReservedNames.mayHoldUpOthers(effect.intent().handler())
-        || effect.fields().number(EffectField.SHARED) != 0;
+    return ChainNames.mayHoldUpOthers(effect) || effect.fields().number(EffectField.SHARED) != 0;
   }
 
   /** It is no command's ID. Keys that have the same one only wait for each other's effects. */
