@@ -270,6 +270,7 @@
 |---|---|
 | [A keyed retry acts twice if every machine that is heard has stood still](effects/every-machine-stands-still.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
+| [An effect that was stored at level 12 does not keep its name](effects/effects-stored-at-level-12-have-no-marks.md) | open |
 | [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
@@ -515,6 +516,7 @@
 |---|---|
 | [A disk's hiccup moves every group of a busy node](load/a-hiccup-moves-every-group.md) | open |
 | [On a slow disk, the peak is refused more than by the previous release](load/slow-disk-refuses-the-peak.md) | open |
+| [Ordinary trouble at the peak refuses orders for minutes](load/limits-of-level-12.md) | open |
 | [Short cores refuse requests before they are full](load/short-cores-refuse-requests.md) | open |
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |

@@ -89,6 +89,7 @@
 | [What bounds the engine](speed/what-bounds-the-engine.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What five nodes allocate at the peak](speed/allocation-at-the-peak.md) | latest |
+| [What the fixes of level 13 cost at the peak](speed/the-price-of-level-13.md) | latest |
 | [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
 | [What the loops do outside handlers](speed/what-a-turn-costs.md) | latest |
 | [What the nine rules cost](speed/the-price-of-level-12.md) | latest |
