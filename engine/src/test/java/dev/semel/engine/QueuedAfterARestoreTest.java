@@ -7,12 +7,13 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Sequence;
 import dev.semel.api.Settings;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A chain emits other commands' stored calls, and its ledger has those of dropped commands. */
 class QueuedAfterARestoreTest extends RestoreFixture implements Application {
@@ -72,8 +73,10 @@ class QueuedAfterARestoreTest extends RestoreFixture implements Application {
   }
 
   /** It waited behind an equal call of a dropped command, which was declined. */
-  @Test
-  void aKeptCommandsCallTakesOnlyItsOwnOutcome() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.FEWER_CHOICES, FeatureLevel.HIGHEST})
+  void aKeptCommandsCallTakesOnlyItsOwnOutcome(int archivedLevel) {
+    group.featureLevel = archivedLevel;
     start(DestinationKind.IDEMPOTENCY_KEY);
     pay.down = true;
     app.run(tx -> payouts.emit(tx, call(1), "kept"));

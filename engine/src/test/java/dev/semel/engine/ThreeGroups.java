@@ -42,6 +42,7 @@ abstract class ThreeGroups {
   final Set<Integer> deaf = new HashSet<>();
   final Map<String, CommandHandler<Integer>> commands = new HashMap<>();
   boolean outcomesFail;
+  int firstLevel = Engine.FEATURE_LEVEL;
 
   final Application app =
       new Application() {
@@ -100,6 +101,7 @@ abstract class ThreeGroups {
       TestGroup group = new TestGroup(number);
       group.number = number;
       group.groupCount = GROUPS;
+      group.featureLevel = firstLevel;
       group.post = (batch, to) -> travelling.add(new Batch(group.number, to, batch));
       group.applications = List.of(app);
       group.limits = Limits.DEFAULT.withLittleMemory(4);

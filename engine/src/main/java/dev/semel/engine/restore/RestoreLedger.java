@@ -504,7 +504,7 @@ final class RestoreLedger {
       ByteWriter value =
           rows.computeIfAbsent(new RowKey(LedgerCall.rowKey(row)), _ -> new ByteWriter());
       if (value.size() < MOST_ROW_BYTES) {
-        String head = LedgerCall.headOf(row, restored.featureLevel());
+        String head = LedgerCall.headOf(row, HistoryStart.levelAfter(restored));
         new LedgerCall(call.destination.name(), head, row.intent().body(), fate).writeTo(value);
       }
     }
