@@ -661,6 +661,7 @@
 | Page | Status |
 |---|---|
 | [A borrowed part can decay before it is replaced](restore/borrowed-part-decays-before-it-is-replaced.md) | open |
+| [A schedule acts again when every disk is put back to before the upgrade](restore/schedule-runs-again-below-level-13.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
 | [The findings omit calls of an archive's second branch](restore/findings-omit-a-second-branchs-calls.md) | open |
@@ -743,6 +744,7 @@
 | [A restore ignored what a follower had noted](restore/restore-ignores-a-followers-note.md) | fixed |
 | [A restore knew an alarm by its words](restore/alarm-known-by-its-words.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
+| [A restore of an older release's archive could not store its doubts](restore/restore-of-an-older-archive-lacks-its-doubts.md) | fixed |
 | [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |
 | [A restore to an earlier time forgot what a destination had shown since](restore/cut-forgets-what-a-destination-showed.md) | fixed |
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |

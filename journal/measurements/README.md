@@ -39,6 +39,7 @@
 | [Trying forks, repeated restores and lagging listings](checks/trying-forks-and-listings.md) | latest |
 | [Trying fresh clocks and held refusals on real nodes](checks/trying-fresh-clocks-and-held-refusals.md) | latest |
 | [Trying joins, slots with terms and workflows](checks/trying-joins-and-workflows.md) | latest |
+| [Trying keys and destinations after a lost history](checks/trying-keys-and-destinations-after-a-lost-history.md) | latest |
 | [Trying loans, lists and cold reads](checks/trying-loans-lists-and-cold-reads.md) | latest |
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |
 | [Trying rights, lists and the libraries for flows from outside](checks/trying-rights-lists-and-flows.md) | latest |
