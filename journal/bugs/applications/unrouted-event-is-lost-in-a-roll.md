@@ -27,7 +27,7 @@ Status: fixed.
 **Cost.** An ignored event waits for up to two rounds: about 10 ms, or 1 s [when a peer begins to hang](hanging-peer-starves-routed-events.md).
 
 **A second fix.** An event was still ignored while all nodes with its route were a minority that this node had never heard with it. A node that is down looks just like one that has restarted with a new route behind a cut, and only 503 is right in both. So the verdict above was reversed: every living node must answer.
-While a node is silent, events that no route takes get 503, until it returns, is removed, or is dead after `heal-after`. Routed events ask nobody, but a provider that delivers in order holds them behind the deferred one. Subscribing only to routed events avoids that.
+While a node is silent, events that no route takes get 503, until it returns, is removed, or [has been silent for `heal-after`](lost-node-defers-unrouted-events-for-good.md). Routed events ask nobody, but a provider that delivers in order holds them behind the deferred one. Subscribing only to routed events avoids that.
 
 **What remains.** An event is ignored if it comes before any living node has its route.
 

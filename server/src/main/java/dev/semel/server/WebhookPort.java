@@ -10,6 +10,7 @@ import dev.semel.server.api.Api;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
 import dev.semel.server.destinations.Secrets;
+import dev.semel.server.intake.Absences;
 import dev.semel.server.intake.PeerRoutes;
 import dev.semel.server.intake.WebhookRoutes;
 import dev.semel.server.map.Address;
@@ -53,7 +54,8 @@ record WebhookPort(Budget budget, Threads threads, Tokens tokens, Monitor monito
             options.id(),
             map,
             node -> calls.get(node, PeerRoutes.PATH, PeerRoutes.TIMEOUT),
-            threads.asLoop(loop.next()));
+            threads.asLoop(loop.next()),
+            new Absences(options.file().healAfterMillis(), System::nanoTime));
     WebhookRoutes routes =
         new WebhookRoutes(webhooks.all(), secrets, api, peers, tokens::forPeers, wallMillis);
     Router router = new Router(Tokens.NONE);

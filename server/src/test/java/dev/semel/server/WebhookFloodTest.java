@@ -16,8 +16,10 @@ import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.destinations.Secrets;
+import dev.semel.server.intake.Absences;
 import dev.semel.server.intake.PeerRoutes;
 import dev.semel.server.intake.WebhookRoutes;
+import dev.semel.server.map.LivenessReport;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -53,7 +55,13 @@ class WebhookFloodTest implements Loop {
       withExceptions = AssertionError.class)
   void eventsThatNoRouteTakesLeaveRoomOnThePort(@TempDir Path folder) throws Exception {
     ClusterFile file = ClusterFile.read(Files.writeString(folder.resolve("cluster.toml"), FILE));
-    PeerRoutes peers = new PeerRoutes(1, () -> null, _ -> new CompletableFuture<>(), this);
+    PeerRoutes peers =
+        new PeerRoutes(
+            1,
+            () -> null,
+            _ -> new CompletableFuture<>(),
+            this,
+            new Absences(LivenessReport.NEVER, System::nanoTime));
     Router router = new Router(Tokens.NONE);
     Secrets secrets = new Secrets(folder, Map.of());
     new WebhookRoutes(file.webhooks().all(), secrets, null, peers, () -> null, () -> 0)

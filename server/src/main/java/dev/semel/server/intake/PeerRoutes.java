@@ -48,6 +48,7 @@ public final class PeerRoutes {
   private final Supplier<@Nullable ClusterMap> map;
   private final Function<NodeEntry, CompletableFuture<HttpResponse>> ask;
   private final Loop loop;
+  private final Absences absences;
 
   /** What each node last said. It is null for one of level 11, which cannot say. */
   private final Map<Integer, @Nullable Filters> heard = new TreeMap<>();
@@ -71,11 +72,13 @@ public final class PeerRoutes {
       int self,
       Supplier<@Nullable ClusterMap> map,
       Function<NodeEntry, CompletableFuture<HttpResponse>> ask,
-      Loop loop) {
+      Loop loop,
+      Absences absences) {
     this.self = self;
     this.map = map;
     this.ask = ask;
     this.loop = loop;
+    this.absences = absences;
   }
 
   /** Adds the route by which other nodes learn this one's filters. */
@@ -117,7 +120,8 @@ public final class PeerRoutes {
       return "this node does not know the others yet, which may have one";
     }
     // A silent node may have restarted with any route since it last answered.
-    List<Integer> silent = living.stream().filter(node -> !answered.contains(node)).toList();
+    List<Integer> silent =
+        living.stream().filter(node -> !answered.contains(node) && !absences.isGone(node)).toList();
     return silent.isEmpty() ? null : "nodes %s do not answer, and may have one".formatted(silent);
   }
 
@@ -168,6 +172,7 @@ public final class PeerRoutes {
 
   private void onAnswer(int node, HttpResponse answer, Set<Integer> answered) {
     hanging.remove(node);
+    absences.onAnswer(node);
     if (answer.status() == 200) {
       heard.put(node, StatusJson.read(answer.body(), Filters.class));
       answered.add(node);
@@ -180,6 +185,7 @@ public final class PeerRoutes {
   private void endRound(List<Consumer<Set<Integer>>> served, Set<Integer> answered) {
     List<Integer> living = living();
     heard.keySet().removeIf(node -> !answered.contains(node) && !living.contains(node));
+    absences.onRound(living, answered);
     loop.schedule(PAUSE_NANOS, this::beginRound);
     served.forEach(each -> each.accept(answered));
   }

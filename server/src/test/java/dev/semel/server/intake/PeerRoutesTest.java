@@ -12,6 +12,7 @@ import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** Node 1 of five has no route for refunds. */
 class PeerRoutesTest {
   private static final String DROPPED = "dropped";
+  private static final Duration HEAL_AFTER = Duration.ofMinutes(10);
   private static final HttpResponse WITHOUT = routesFor("paid");
   private static final HttpResponse WITH = routesFor("refund");
   private static final HttpResponse OF_LEVEL_11 = Problem.NOT_FOUND.response("no such path", false);
@@ -40,7 +42,14 @@ class PeerRoutesTest {
   private final List<String> verdicts = new ArrayList<>();
   private ClusterMap map;
   private int questions;
-  private final PeerRoutes peers = new PeerRoutes(1, () -> map, this::ask, new QueueLoop());
+  private long nanos;
+  private final PeerRoutes peers =
+      new PeerRoutes(
+          1,
+          () -> map,
+          this::ask,
+          new QueueLoop(),
+          new Absences(HEAL_AFTER.toMillis(), () -> nanos));
 
   @BeforeEach
   void found() {
@@ -85,6 +94,35 @@ class PeerRoutesTest {
     assertThat(verdictOn("refund")).contains("nodes [5] do not answer");
     answers.put(5, WITH);
     assertThat(verdictOn("refund")).contains("node 5 has one");
+  }
+
+  /** Five nodes cannot heal, so the map never calls it dead. */
+  @Test
+  void aNodeThatIsSilentForHealAfterKeepsOnlyTheEventsOfItsKnownRoutes() {
+    answers.put(5, WITH);
+    var _ = verdictOn("other");
+    answers.remove(5);
+    var _ = verdictOn("other");
+    nanos += HEAL_AFTER.toNanos() - 1;
+    assertThat(verdictOn("other")).contains("nodes [5] do not answer");
+    nanos++;
+    assertThat(verdictOn("other")).isEqualTo(DROPPED);
+    assertThat(verdictOn("refund")).contains("node 5 has one");
+
+    answers.put(5, WITHOUT);
+    var _ = verdictOn("other");
+    answers.remove(5);
+    assertThat(verdictOn("other")).contains("nodes [5] do not answer");
+  }
+
+  @Test
+  void silenceCountsOnlyWhileMostNodesAnswer() {
+    answers.keySet().removeAll(List.of(3, 4, 5));
+    var _ = verdictOn("other");
+    nanos += HEAL_AFTER.toNanos();
+    assertThat(verdictOn("other")).contains("nodes [3, 4, 5] do not answer");
+    answers.put(3, WITHOUT);
+    assertThat(verdictOn("other")).contains("nodes [4, 5] do not answer");
   }
 
   @Test
