@@ -4,7 +4,7 @@ Status: open.
 
 **Found by** a model, while it fixed [the standstill of most machines](most-machines-stand-still.md).
 
-**How it shows.** All of a group's machines stand still with both of their clocks, as on one paused host, for longer than a key has left. The retry then leaves with a lapsed key, and acts again. The same happens if the members that kept running stay unheard for a second after the others wake.
+**How it shows.** All of a group's machines stand still with both of their clocks, as on one paused host, for longer than a key has left. The retry then leaves with a lapsed key, and acts again. The same happens if the members that kept running stay unheard for 1.5 s after the others wake.
 
 **Two runs that look alike.** In both, a keyed call is written at time 0, the provider acts, and its reply is lost. Keys last 24 h.
 

@@ -12,7 +12,7 @@ By wall clocks alone, that run looks like one in which the third clock is fast. 
 
 It concerns only a call whose key an earlier attempt may have used.
 
-1. The call waits for a round that began after it was made and after its connection opened. Every member must have echoed that round, or be heard 250 ms into it, or have been silent for 1 s. `Witnesses` follows this.
+1. The call waits for a round that began after it was made and after its connection opened. Every member must have echoed that round, or be heard 250 ms into it, or have been silent for [1.5 s](../../bugs/effects/witness-dials-too-late.md). `Witnesses` follows this.
 2. It leaves only if no member's clock has passed its key's end. A silent member's last reading runs on.
 3. A clock is excused the lead that it had when the key was dated, and the steps by which it was set since. `MemberLeads` keeps those, on every node, so a successor has them too. A heartbeat carries its sender's steps.
 
@@ -33,7 +33,7 @@ Only the first and the chosen one were run.
 
 | Attack | Answer |
 |---|---|
-| The third member's link returns later than the second's | By the woken machine's clock it was heard a moment ago, so it is awaited for a second |
+| The third member's link returns later than the second's | By the woken machine's clock it was heard a moment ago, so it is awaited for 1.5 s |
 | It dies after it has been heard | Its last reading runs on |
 | The primary dies, and another that stood still takes over | Each node keeps the leads |
 | The third clock was a day fast, and then the others stand still | Only the day is excused |
@@ -52,10 +52,10 @@ Only the first and the chosen one were run.
 | | |
 |---|---|
 | A first attempt | Nothing more |
-| A retry in doubt | One round trip to the furthest member. It is 250 ms beside one that hangs, and up to 1 s just after one has fallen silent, as at a fail-over. |
+| A retry in doubt | One round trip to the furthest member. It is 250 ms beside one that hangs, and up to 1.5 s just after one has fallen silent, as at a fail-over. |
 | A provider that closes an idle connection sooner than that | Gets no retries meanwhile |
 | A heartbeat | 9 bytes more once its sender's clock has been set, between nodes of level 13 |
-| A clock that is fast by most of a key's lifetime | Holds the retries whose keys were dated before the primary's node saw that lead: if either node has restarted since, or if it was set on a node of level 12. Those runs look like a standstill. |
+| A clock that is fast by most of a key's lifetime | Holds the retries whose keys were dated before the primary's node saw that lead: if either node has restarted since, or if it was set on a node of level 12. [Most of that could be fixed](../../bugs/effects/fast-clock-holds-retries-after-a-restart.md). |
 
 ## Tests
 

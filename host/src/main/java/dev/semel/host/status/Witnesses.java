@@ -1,6 +1,7 @@
 package dev.semel.host.status;
 
 import static dev.semel.primary.port.AgreedTime.UNKNOWN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #isAfter} and {@link #timeSince} are for any thread, and the rest for the group's loop.
  */
 final class Witnesses {
-  /** A member is not awaited once it has been silent for this long while this machine ran. */
-  private static final long SILENT_NANOS = SECONDS.toNanos(1);
+  /**
+   * A member is not awaited once it has been silent for this long while this machine ran. It may
+   * have dialled just before this machine could answer, and dials again about 1.1 s later.
+   */
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(1_500);
 
   /** No call waits this long for its write. Later, heartbeats know better than an old echo. */
   private static final long ECHO_NANOS = SECONDS.toNanos(3);

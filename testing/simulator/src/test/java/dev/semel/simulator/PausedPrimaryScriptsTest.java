@@ -156,12 +156,15 @@ class PausedPrimaryScriptsTest {
     assertNoRetry();
   }
 
-  @Test
-  void norIfTheThirdIsHeardLate() {
+  /** If one dial of a real link is lost, the next comes over a second later. */
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1_250})
+  void norIfTheThirdIsHeardLate(int millis) {
     start(FeatureLevel.HIGHEST, 3);
     standStillAtTheRetry(1);
     int third = backups.getLast().node();
-    semel.world.after(20_700 * MILLI, semel.cluster.network().sever((from, _, _) -> from == third));
+    semel.world.after(
+        (20_000 + millis) * MILLI, semel.cluster.network().sever((from, _, _) -> from == third));
     assertNoRetry();
   }
 
@@ -240,6 +243,35 @@ class PausedPrimaryScriptsTest {
     loseTheFirstReply();
     primary.kill();
     assertIsRetried();
+  }
+
+  @Test
+  void aSuccessorThatHasRestartedRetries() {
+    retryAtARestartedSuccessor(0);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: fast-clock-holds-retries-after-a-restart")
+  void evenBesideAClockThatWasFastAllAlong() {
+    retryAtARestartedSuccessor(DAY_MILLIS);
+  }
+
+  private void retryAtARestartedSuccessor(long errorMillis) {
+    start(FeatureLevel.HIGHEST);
+    Machine next = semel.cluster.machine(4);
+    backups.getFirst().setWallError(errorMillis);
+    semel.run(SECOND);
+    trouble(CallFault.LOST_REPLY);
+    call(Provider.CARDS, 0);
+    semel.await("the first attempt", () -> writtenNanos.size() == 1);
+    next.kill();
+    next.start();
+    semel.run(700 * MILLI);
+    primary.kill();
+    int written = writtenNanos.size();
+    semel.run(5 * SECOND);
+    assertThat(successor()).isSameAs(next);
+    assertThat(writtenNanos).hasSizeGreaterThan(written);
   }
 
   @Test
