@@ -139,6 +139,7 @@
 | [Many spent undos stopped a saga](applications/many-spent-undos-stop-a-saga.md) | fixed |
 | [One clock that jumps ahead hides the time for a second](applications/jumping-clock-hides-the-time.md) | fixed |
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
+| [One lost node made unrouted events get 503 for good](applications/lost-node-defers-unrouted-events-for-good.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
 | [One slow message shut its command's other runs out of its key](applications/slow-message-locks-out-its-key.md) | fixed |
 | [One slow message starved a worker with one thread](applications/one-slow-message-starves-a-typescript-worker.md) | fixed |
@@ -272,6 +273,7 @@
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [An effect that was stored at level 12 does not keep its name](effects/effects-stored-at-level-12-have-no-marks.md) | open |
 | [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
+| [One fast clock holds keyed retries after another node restarts](effects/fast-clock-holds-retries-after-a-restart.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | accepted |
@@ -470,6 +472,7 @@
 | [The feed exported a destination's credential](effects/feed-exports-a-credential.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
 | [The manual's refunds missed the events that undo them](effects/manuals-refunds-miss-their-reversals.md) | fixed |
+| [The member that knew the time dialled too late](effects/witness-dials-too-late.md) | fixed |
 | [Tracing rewrote a call's own header](effects/tracing-rewrites-a-calls-own-header.md) | fixed |
 | [Two clashes with one key read as successes](effects/two-clashes-with-one-key-read-as-success.md) | fixed |
 | [Two equal DELETEs with one chosen key were never sent](effects/equal-deletes-are-never-sent.md) | fixed |

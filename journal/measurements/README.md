@@ -38,6 +38,7 @@
 | [Trying even checkpoints, LZ blocks and the replication loop](checks/trying-the-store-and-the-loops.md) | latest |
 | [Trying forks, repeated restores and lagging listings](checks/trying-forks-and-listings.md) | latest |
 | [Trying fresh clocks and held refusals on real nodes](checks/trying-fresh-clocks-and-held-refusals.md) | latest |
+| [Trying held retries, held answers and deferred events](checks/trying-held-retries-answers-and-events.md) | latest |
 | [Trying joins, slots with terms and workflows](checks/trying-joins-and-workflows.md) | latest |
 | [Trying keys and destinations after a lost history](checks/trying-keys-and-destinations-after-a-lost-history.md) | latest |
 | [Trying loans, lists and cold reads](checks/trying-loans-lists-and-cold-reads.md) | latest |
