@@ -275,6 +275,7 @@
 | [Many deadlines at once still cause refusals on a small heap](effects/many-deadlines-on-a-small-heap.md) | open |
 | [One fast clock holds keyed retries after another node restarts](effects/fast-clock-holds-retries-after-a-restart.md) | open |
 | [Stalls that the rules of level 12 leave](effects/stalls-of-level-12.md) | open |
+| [Three kinds of call need an operator for no reason](effects/needless-holds-and-unknowns.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | accepted |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
@@ -665,6 +666,7 @@
 |---|---|
 | [A borrowed part can decay before it is replaced](restore/borrowed-part-decays-before-it-is-replaced.md) | open |
 | [A schedule acts again when every disk is put back to before the upgrade](restore/schedule-runs-again-below-level-13.md) | open |
+| [A take-over has one hole beside old nodes, and two needless refusals](restore/what-a-take-over-still-needs.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
 | [The findings omit calls of an archive's second branch](restore/findings-omit-a-second-branchs-calls.md) | open |

@@ -23,6 +23,7 @@
 | [Checking the tests that level 5 changed](checks/checking-the-tests-of-level-5.md) | latest |
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
 | [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
+| [How many finds the fixes of level 13 caused](checks/finds-that-the-fixes-caused.md) | latest |
 | [Leads from the tests of backlogs and large inputs](checks/leads-of-the-stress-tests.md) | latest |
 | [Rehearsing the runs on separate machines](checks/rehearsing-separate-machines.md) | latest |
 | [Restores and upgrades under load](checks/restores-and-upgrades-under-load.md) | latest |
