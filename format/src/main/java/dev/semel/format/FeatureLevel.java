@@ -59,6 +59,15 @@ public final class FeatureLevel {
 
   private FeatureLevel() {}
 
+  /**
+   * A new history's feature level. One release restores all its nodes, and its first runs may have
+   * twins, so it does not wait for its members to offer the level that can store their doubts.
+   */
+  public static int afterRestore(int restoredLevel) {
+    // Only a primary can raise it to CALL_SHAPES, because that changes how timers draw their keys.
+    return restoredLevel < CALL_SHAPES ? DUE_INDEX : HIGHEST;
+  }
+
   /** Whether a node that names this level is too old to share a cluster. A starting one names 0. */
   public static boolean isOutdated(int nodeLevel) {
     return nodeLevel > 0 && nodeLevel < LOWEST_WRITTEN;

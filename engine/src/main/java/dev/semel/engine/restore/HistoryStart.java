@@ -56,18 +56,7 @@ final class HistoryStart {
     this.store = store;
     op = restored.op();
     writer = new EntryWriter(restored, restored.rowHash());
-    writer.featureLevel(levelAfter(restored));
-  }
-
-  /**
-   * A new history's feature level. One release restores all its nodes, and its first runs may have
-   * twins, so it does not wait for its members to offer the level that can store their doubts.
-   */
-  static int levelAfter(GroupMetadata restored) {
-    // Only a primary can raise it to CALL_SHAPES, because that changes how timers draw their keys.
-    return restored.featureLevel() < FeatureLevel.CALL_SHAPES
-        ? FeatureLevel.DUE_INDEX
-        : FeatureLevel.HIGHEST;
+    writer.featureLevel(FeatureLevel.afterRestore(restored.featureLevel()));
   }
 
   /** The metadata before these entries. */

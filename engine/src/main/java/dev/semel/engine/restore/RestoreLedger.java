@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
 import dev.semel.format.AppKey;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.effect.EffectField;
@@ -504,7 +505,7 @@ final class RestoreLedger {
       ByteWriter value =
           rows.computeIfAbsent(new RowKey(LedgerCall.rowKey(row)), _ -> new ByteWriter());
       if (value.size() < MOST_ROW_BYTES) {
-        String head = LedgerCall.headOf(row, HistoryStart.levelAfter(restored));
+        String head = LedgerCall.headOf(row, FeatureLevel.afterRestore(restored.featureLevel()));
         new LedgerCall(call.destination.name(), head, row.intent().body(), fate).writeTo(value);
       }
     }
